@@ -81,7 +81,12 @@ async fn bind(transaction: &Transaction, what_if: &WhatIf, text: String, before:
 
 /// The lines of `ALLOW` that these named scenarios need on the tables that a capture `reads`. The client is told them.
 /// Those for the parameters of its `declaration` take the place of their old ones.
-pub(crate) async fn lines_needed(call: &Call, names: &[Name], mut declaration: Declaration, reads: impl Fn(&Entry) -> bool) -> Result<Vec<String>> {
+pub(crate) async fn lines_needed(
+    call: &Call,
+    names: &[Name],
+    mut declaration: Declaration,
+    reads: impl Fn(&Entry) -> bool,
+) -> Result<Vec<String>> {
     let (transaction, mut all) = (&call.transaction, vec![]);
     for name in names {
         let (mut lines, mut used) = (vec![], vec![]);

@@ -31,8 +31,8 @@ pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::types::declared as declared_type;
 pub use bind::{
-    Argument, Binder, Dates, Declared, Mark, Relations, Traceable, array_member, array_members, column_name_of_type,
-    fallback_column_name, own_column_name, refuses_a_misreading,
+    Argument, Binder, Dates, Declared, Mark, Relations, Shown, Traceable, array_member, array_members,
+    column_name_of_type, fallback_column_name, own_column_name, refuses_a_misreading,
 };
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use external::{CreateExternalTable, StoredAs};

@@ -17,6 +17,12 @@ impl WhatIf {
         self.0.is_empty()
     }
 
+    /// These names, and those that its statements read.
+    pub fn names_read(&self, mut mentioned: BTreeSet<String>) -> BTreeSet<String> {
+        mentioned.extend(self.0.iter().flat_map(|step| step.relations()));
+        mentioned
+    }
+
     /// Its statements, in order.
     pub fn steps(&self) -> &[Arc<Step>] {
         &self.0
@@ -225,11 +231,6 @@ impl Step {
         let text = self.in_statement();
         let takes = |it: &Mention| it.name == relation && it.is_read() && !it.is_in_question && it.columns_taken > 0;
         Ok((self.is_joined && Mention::all_within(&text)?.iter().any(takes)).then(|| crate::identifiers(&text)))
-    }
-
-    /// At most how many of the first columns of a relation that it reads are taken by their places.
-    pub fn places_read(&self) -> usize {
-        crate::places::places_taken(&self.verb)
     }
 
     /// What may be the names of columns in it, for each of its [names](Step::names) that is a relation's.

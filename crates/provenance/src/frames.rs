@@ -40,9 +40,11 @@ impl Extent {
         match call.function {
             RowNumber | Rank | DenseRank | PercentRank | CumeDist | Ntile | OrderedSet(_) => None,
             Fold(_) | StringAgg => Some(Extent::Whole(call.frame.clone())),
-            Lag | Lead | LastValue | NthValue => {
-                Some(Extent::Fetched(WindowCall { arguments: call.arguments[1..].to_vec(), ty: Type::Int8, ..call.clone() }))
-            }
+            Lag | Lead | LastValue | NthValue => Some(Extent::Fetched(WindowCall {
+                arguments: call.arguments[1..].to_vec(),
+                ty: Type::Int8,
+                ..call.clone()
+            })),
         }
     }
 }
@@ -81,13 +83,17 @@ impl<'a> Frame<'a> {
         let mut ends = |frame: &WindowFrame| {
             [Fold::Min, Fold::Max].map(|fold| {
                 let frame = WindowFrame { exclusion: Exclusion::NoOthers, ..frame.clone() };
-                computed(WindowCall { frame, ..WindowCall::new(WindowFunction::Fold(fold), vec![place.into()], Type::Int8) })
+                computed(WindowCall {
+                    frame,
+                    ..WindowCall::new(WindowFunction::Fold(fold), vec![place.into()], Type::Int8)
+                })
             })
         };
         let spans = match &self.extent {
             Extent::Whole(frame) if matches!(frame.exclusion, Exclusion::Group | Exclusion::Ties) => {
                 let [first, last] = ends(frame);
-                let [first_peer, last_peer] = ends(&WindowFrame { start: FrameBound::CurrentRow, ..WindowFrame::default() });
+                let [first_peer, last_peer] =
+                    ends(&WindowFrame { start: FrameBound::CurrentRow, ..WindowFrame::default() });
                 let before = Expr::call(Function::Subtract, vec![first_peer, Expr::integer(1)])?;
                 let after = Expr::call(Function::Add, vec![last_peer, Expr::integer(1)])?;
                 vec![

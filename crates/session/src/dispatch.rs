@@ -219,7 +219,8 @@ async fn run_resolved(
         // A capture gives the statements its own version of a table that it has.
         let has = |name: &String, table: &String| {
             let origin = scope.stored.get(name).and_then(|found| found.entry.origin());
-            origin.is_some_and(|origin| origin.tables.iter().any(|own| own.name == *table))
+            let id = scope.references.get(table).map(|reference| reference.binding().id);
+            origin.is_some_and(|origin| origin.tables.iter().any(|own| own.name == *table || Some(own.id) == id))
         };
         let in_steps = what_if.steps().iter().flat_map(|step| step.relations());
         let read =

@@ -92,7 +92,7 @@ impl Names {
             let has_input = |name: &str| {
                 how.axes().iter().any(|axis| name.to_lowercase().contains(&format!("${}", axis.name.text)))
             };
-            let read = names_read(mentioned.clone(), &what_if);
+            let read = what_if.names_read(mentioned.clone());
             let inner = lookup.inner.iter().map(|(name, _)| name).filter(|name| read.contains(*name));
             repeated.extend(inner.filter(|name| Answer::is_question(name) || has_input(name)).cloned());
         }
@@ -224,7 +224,7 @@ impl<'a> Lookup<'a> {
 
     /// Whether the statement or its scenario reads a capture, itself or in a question.
     async fn reads_capture(&self, mentioned: &BTreeSet<String>, what_if: &WhatIf) -> Result<bool> {
-        let read = names_read(mentioned.clone(), what_if);
+        let read = what_if.names_read(mentioned.clone());
         if read.iter().any(|name| self.scope.is_capture(name)) {
             return Ok(true);
         }
@@ -247,7 +247,7 @@ impl<'a> Lookup<'a> {
             if let Some((_, question)) = lookup.inner.first().filter(|_| Answer::is_question(&name)) {
                 let what_if = question.command.what_if().cloned().flatten().unwrap_or_default();
                 let what_if = scenarios::written_out(self.transaction, what_if, &mut vec![]).await?;
-                pending.extend(names_read(question.relations(), &what_if));
+                pending.extend(what_if.names_read(question.relations()));
             }
         }
         Ok(false)
@@ -359,12 +359,6 @@ impl<'a> Lookup<'a> {
 
 fn asked_twice() -> Error {
     Error::unsupported("the same question in FROM under two scenarios").with_hint("Word one of them differently.")
-}
-
-/// With those that the scenario's statements read.
-fn names_read(mut mentioned: BTreeSet<String>, what_if: &WhatIf) -> BTreeSet<String> {
-    mentioned.extend(what_if.steps().iter().flat_map(|step| step.relations()));
-    mentioned
 }
 
 /// A name that is not written in the statement.

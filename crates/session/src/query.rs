@@ -31,7 +31,7 @@ pub(crate) async fn rows(
 }
 
 pub(crate) fn reads_only_tables(scope: &Scope) -> bool {
-    scope.answers.is_empty() && !scope.stored.keys().any(|name| scope.is_capture(name))
+    scope.answers.is_empty() && scope.pinned.is_empty() && !scope.stored.keys().any(|name| scope.is_capture(name))
 }
 
 async fn plain(call: &Call, scope: &Scope, select: &Select, recipient: Recipient, explain: bool) -> Result<Rows> {

@@ -7,7 +7,7 @@ use algebra::{Plan, SortKey, Source};
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result, Type};
 use lake::{Caveat, Reading};
-use language::{Answer, Declaration, Declared, Mention, Name, Table, WhatIf};
+use language::{Answer, Declaration, Declared, Name, Shown, Step, Table, TableColumn, WhatIf};
 use tables::{Entry, Found, Kind, PinnedTable, Reference, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
@@ -40,9 +40,19 @@ pub struct Pinned {
     pub capture: Found,
     /// By which the capture knows the table.
     pub name: String,
-    /// Those of today's columns that it has: the position of each there, and a type that holds its values.
-    positions: Vec<usize>,
-    types: Vec<Type>,
+    shown: Vec<Shown>,
+}
+
+impl Pinned {
+    /// The version's columns, each under the name that it is shown by, or else under none.
+    fn with_names_shown(&self, version: &Table) -> Vec<TableColumn> {
+        let name = |at| {
+            self.shown.iter().find(|it| it.position.as_ref().is_ok_and(|own| *own == at)).map(|it| it.name.clone())
+        };
+        let named =
+            |(at, column): (usize, &TableColumn)| TableColumn { name: name(at).unwrap_or_default(), ..column.clone() };
+        version.columns.iter().enumerate().map(named).collect()
+    }
 }
 
 /// What a question in `FROM` takes from the statement around it, at any depth.
@@ -73,8 +83,8 @@ pub struct Renamed {
     pub declaration: Declaration,
     /// For each of those names, the one by which the capture knows the table.
     pub captured_names: BTreeMap<String, String>,
-    /// For those whose columns have moved since: their captured positions, in the order of today.
-    pub listed: BTreeMap<String, Vec<usize>>,
+    /// For those whose columns have changed since.
+    pub shown: BTreeMap<String, Vec<Shown>>,
     /// The names that cannot be matched to its tables, nor told from them. A statement that has one fails.
     pub refusals: BTreeMap<String, Error>,
 }
@@ -110,6 +120,10 @@ impl Scope {
 
     /// The captures among these names, and those that the questions among them are known to reach.
     pub fn captures_read(&self, names: &BTreeSet<String>) -> Vec<Found> {
+        let names = names.iter().fold(names.clone(), |all, name| match self.answers.get(name) {
+            Some((_, Answer::WhatIf { what_if, .. } | Answer::Sources { what_if, .. })) => what_if.names_read(all),
+            _ => all,
+        });
         let called = names.iter().filter_map(|name| match &self.answers.get(name)?.1 {
             Answer::WhatIf { capture, .. } | Answer::Sources { capture, .. } => Some(&capture.text),
             Answer::Statement(_) => None,
@@ -120,7 +134,7 @@ impl Scope {
     }
 
     /// Those of the `mentioned` names that are under a statement with this question: the calls whose own scenarios have it, or
-    /// else all.
+    /// else all, with those that the statements `around` them read.
     pub fn under_question(&self, question: &str, around: &WhatIf, mentioned: &BTreeSet<String>) -> BTreeSet<String> {
         let asks = |what_if: &WhatIf| what_if.steps().iter().any(|step| step.relations().contains(question));
         let calls = mentioned.iter().filter(|name| match self.answers.get(*name) {
@@ -128,7 +142,22 @@ impl Scope {
             _ => false,
         });
         let calls = BTreeSet::from_iter(calls.cloned());
-        if calls.is_empty() || asks(around) { mentioned.clone() } else { calls }
+        if calls.is_empty() || asks(around) { around.names_read(mentioned.clone()) } else { calls }
+    }
+
+    /// Fails if an `INSERT` that fills columns by their places would fill others in a pinned version than today.
+    pub fn check_places(&self, step: &Step) -> Result<()> {
+        let name = self.name_now(&step.target.text);
+        let Some(pinned) = self.pinned.get(&step.target.text) else { return Ok(()) };
+        let width = self.stored[name].entry.table.columns.len();
+        let stays = |(at, column): (usize, &Shown)| column.position.as_ref().map_or(at >= width, |own| *own == at);
+        if pinned.shown.iter().take(step.columns_taken()).enumerate().all(stays) {
+            return Ok(());
+        }
+        let capture = &pinned.capture.entry.table.name;
+        let message = format!("the columns of \"{name}\" have other places or types than in capture \"{capture}\"");
+        Err(Error::new(Code::AMBIGUOUS_COLUMN, message)
+            .with_hint("List the columns in the INSERT, or REFRESH CAPTURE."))
     }
 
     /// What the name stands for, which must be of this kind.
@@ -167,8 +196,7 @@ impl crate::Call {
     /// Fails where that cannot be done, since today's rows would mix two versions in one answer. The `texts` are all that reads them.
     pub async fn turn_to_pinned(&self, scope: &mut Scope, names: &BTreeSet<String>, texts: &[String]) -> Result<()> {
         let words = BTreeSet::from_iter(texts.iter().flat_map(|text| language::identifiers(text)));
-        // The texts do not show what stored scenarios and calls read.
-        let has_hidden_readers = !scope.references.is_empty() || !scope.answers.is_empty();
+        let names = BTreeSet::from_iter(names.iter().map(|name| scope.name_now(name).to_owned()));
         for (name, now) in scope.stored.iter_mut().filter(|(name, _)| names.contains(*name)) {
             let refusal = |code, capture: &Found, what: String| {
                 let capture = language::quote_relation(&capture.entry.table.name);
@@ -201,40 +229,39 @@ impl crate::Call {
                 let hint = "Ask each in a statement of its own, or send REFRESH CAPTURE for both.";
                 return Err(Error::new(Code::new(b"42P09"), what).with_hint(hint));
             }
-            if pinned.in_lake.is_some() || !pinned.is(&now.entry) {
+            if !scope.pinned.contains_key(name) && (pinned.in_lake.is_some() || !pinned.is(&now.entry)) {
                 let (then, today) = (self.pinned(&capture.entry, &pinned.name).await?, PinnedTable::of(&now.entry));
                 let then = today.expect("it is a table").named_as_captured(then, &words);
-                let takes = |all: Vec<Mention>| all.iter().any(|it| it.name == *name && it.columns_taken > 0);
-                let by_place =
-                    has_hidden_readers || texts.iter().any(|text| Mention::all_within(text).map_or(true, takes));
-                // The statement has been described with the columns of today, so those that it reads must be shown as such.
-                let (old, new) = (&then.entry.table.columns, &now.entry.table.columns);
-                // Only a scan can move a column.
-                let keeps_places = has_hidden_readers || (by_place && words.contains("insert"));
-                let (mut fits, mut positions, mut types) = (!keeps_places || old.len() <= new.len(), vec![], vec![]);
-                for (at, column) in new.iter().enumerate() {
-                    let is_read = by_place || words.contains(&column.name);
-                    let Some(place) = old.iter().position(|it| it.name == column.name) else {
-                        if !is_read {
-                            continue;
-                        }
-                        let what = format!("column \"{}\" of \"{name}\" is newer than capture \"{own}\"", column.name);
-                        return Err(refusal(Code::UNKNOWN_COLUMN, capture, what));
-                    };
-                    let own = old[place].ty;
-                    let shown = if is_read && !has_hidden_readers && holds(column.ty, own) { column.ty } else { own };
-                    fits &= !is_read || (shown == column.ty && (!keeps_places || place == at));
-                    positions.push(place);
-                    types.push(shown);
+                // The statement has been described with the columns of today.
+                let old = &then.entry.table;
+                let position = |column: &TableColumn| {
+                    let what = |how| format!("column \"{}\" of \"{name}\" {how} capture \"{own}\"", column.name);
+                    match old.columns.iter().position(|it| it.name == column.name) {
+                        Some(place) if holds(column.ty, old.columns[place].ty) => Ok(place),
+                        Some(_) => Err(refusal(Code::AMBIGUOUS_COLUMN, capture, what("has another type than in"))),
+                        None => Err(refusal(Code::UNKNOWN_COLUMN, capture, what("is newer than"))),
+                    }
+                };
+                let positions = Vec::from_iter(now.entry.table.columns.iter().map(position));
+                let named_as = |table: &Table| {
+                    let columns = table.columns.iter().zip(positions.clone());
+                    let shown =
+                        columns.map(|(it, position)| Shown { name: it.name.clone(), ty: it.ty, position }).collect();
+                    Pinned { capture: capture.clone(), name: pinned.name.clone(), shown }
+                };
+                scope.pinned.insert(name.clone(), named_as(&now.entry.table));
+                for (stored_name, reference) in &mut scope.references {
+                    if reference.table.as_ref().is_some_and(|table| table.id == now.entry.id)
+                        && let Ok(as_stored) = &mut reference.as_stored
+                    {
+                        let version = named_as(as_stored);
+                        as_stored.columns = version.with_names_shown(old);
+                        scope.pinned.insert(stored_name.clone(), version);
+                    }
                 }
-                if !fits {
-                    let what =
-                        format!("the columns of \"{name}\" have other places or types than in capture \"{own}\"");
-                    return Err(refusal(Code::AMBIGUOUS_COLUMN, capture, what));
-                }
-                *now = then;
-                let version = Pinned { capture: capture.clone(), name: pinned.name.clone(), positions, types };
-                scope.pinned.insert(name.clone(), version);
+                // Rights go by today's grants.
+                let (owner, annotations) = (now.entry.owner.clone(), now.entry.annotations.clone());
+                *now = Found { entry: Arc::new(Entry { owner, annotations, ..Entry::clone(&then.entry) }), ..then };
             }
         }
         Ok(())
@@ -279,6 +306,7 @@ impl crate::Call {
 /// Whether a cast to `wider` rounds no value of this type.
 fn holds(wider: Type, ty: Type) -> bool {
     match (ty.as_numeric(), wider) {
+        _ if ty == wider => true,
         (Type::Decimal { scale, .. }, Type::Decimal { scale: more, .. }) => scale <= more,
         _ => ty.is_number() && (wider == Type::Numeric || (ty.is_integer() && wider.is_integer())),
     }
@@ -295,14 +323,8 @@ impl language::Relations for Scope {
         self.results.get(name).map_or(&[], |shape| &shape.order)
     }
 
-    fn listed(&self, name: &str) -> Option<&[usize]> {
-        Some(&self.pinned.get(name)?.positions)
-    }
-
-    fn widened(&self, name: &str, position: usize) -> Option<Type> {
-        let Pinned { positions, types, .. } = self.pinned.get(name)?;
-        let shown = types[positions.iter().position(|own| *own == position)?];
-        (shown != self.relation(name)?.columns[position].ty).then_some(shown)
+    fn shown(&self, name: &str) -> Option<&[Shown]> {
+        Some(&self.pinned.get(name)?.shown)
     }
 
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {

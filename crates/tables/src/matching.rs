@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{Mention, Rewritten, Table, quote_relation, quote_with_schema};
+use language::{Mention, Rewritten, Shown, Table, quote_relation, quote_with_schema};
 
 use crate::entry::Entry;
 use crate::records::{Binding, BoundColumn, Id, Origin, PinnedTable};
@@ -226,23 +226,44 @@ impl<'a> CapturedTables<'a> {
     }
 
     /// The error for a statement that goes by the places of a table's columns, which the capture cannot follow.
-    pub fn places_error(&self, place: usize) -> Error {
+    fn places_error(&self, place: usize) -> Error {
         let (then, now) = self.names(place);
         let message =
             format!("the columns of \"{}\" are in other places than when it was captured", now.unwrap_or(then));
         Error::new(Code::AMBIGUOUS_COLUMN, message).with_hint("Name the columns, or REFRESH CAPTURE.")
     }
 
-    /// For each column that the table at this place has today, its place among the captured ones. Absent if it still starts
-    /// with all of those.
-    pub fn places_today(&self, place: usize, holder: Option<&Entry>) -> Option<Vec<Option<usize>>> {
+    /// The columns that the table at this place has today, and then the dropped ones that are `written`. Absent if they are just those of
+    /// the captured `table`, which is as [`CapturedTables::name_as_typed`] gives it.
+    pub fn shown(
+        &self,
+        place: usize,
+        table: &Table,
+        holder: Option<&Entry>,
+        written: &BTreeSet<String>,
+    ) -> Option<Vec<Shown>> {
         let (now, columns) = (self.now[place].as_deref().or(holder)?, self.columns(place));
         let places = Vec::from_iter(now.column_ids().map(|(name, id)| columns.successor(name, id)));
-        let is_moved = |(today, then): (usize, &Option<usize>)| match then {
-            Some(then) => *then != today,
-            None => today < columns.all.len(),
-        };
-        (places.len() < columns.all.len() || places.iter().enumerate().any(is_moved)).then_some(places)
+        let unmoved = Vec::from_iter((0..table.columns.len()).map(Some));
+        let own =
+            |at: usize| Shown { name: table.columns[at].name.clone(), ty: table.columns[at].ty, position: Ok(at) };
+        let today = places.iter().zip(&now.table.columns).map(|(then, column)| {
+            then.map(own).unwrap_or_else(|| {
+                let error = match places.starts_with(&unmoved) {
+                    true => self.newer_error(&column.name, &now.table.name),
+                    false => self.places_error(place),
+                };
+                Shown { name: column.name.clone(), ty: column.ty, position: Err(error) }
+            })
+        });
+        let dropped = (0..table.columns.len()).filter(|at| !places.contains(&Some(*at))).map(own);
+        (places != unmoved).then(|| today.chain(dropped.filter(|column| written.contains(&column.name))).collect())
+    }
+
+    fn newer_error(&self, column: &str, table: &str) -> Error {
+        let message =
+            format!("column \"{column}\" of \"{table}\" is newer than capture \"{}\"", self.capture.table.name);
+        Error::new(Code::UNKNOWN_COLUMN, message).with_hint(self.hint_at_new_columns())
     }
 
     /// A query that has the captured names, for the same tables and columns under those of today. A table that has been dropped
@@ -312,9 +333,7 @@ impl<'a> CapturedTables<'a> {
         let today = self.now[place].as_deref().or(holder).map_or(&table, |now| &now.table);
         match contested.iter().find(|name| has(today, name) != has(&table, name)) {
             Some(name) if has(today, name) && columns.captured_as(name).is_none() => {
-                let capture = &self.capture.table.name;
-                let message = format!("column \"{name}\" of \"{}\" is newer than capture \"{capture}\"", today.name);
-                Err(Error::new(Code::UNKNOWN_COLUMN, message).with_hint(self.hint_at_new_columns()))
+                Err(self.newer_error(name, &today.name))
             }
             Some(name) => Err(in_doubt(name)),
             None => Ok(table),

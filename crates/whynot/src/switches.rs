@@ -92,7 +92,8 @@ impl Relaxations {
                     && self.operator_of(&args[0]).is_some()
                     && args[1..].iter().all(is_plain)
                 {
-                    let fails = Expr::call(Function::Case, vec![Expr::any(args[1..].to_vec()), false.into(), true.into()])?;
+                    let fails =
+                        Expr::call(Function::Case, vec![Expr::any(args[1..].to_vec()), false.into(), true.into()])?;
                     let others = conditions.iter().filter(|other| is_plain(other)).cloned();
                     let held_back = (**input).clone().filter(others.chain([fails]).collect());
                     tests.push((condition.clone(), self.envelope(&held_back, Set::EMPTY, self.all())?));

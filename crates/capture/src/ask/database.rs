@@ -13,7 +13,7 @@ use dataflow::{Executor, Input, Inputs};
 use edits::Edits;
 use exact::{Code, Columns, Error, Result, Value};
 use futures::{FutureExt, TryStreamExt};
-use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Step, Table, WhatIf};
+use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Shown, Step, Table, WhatIf};
 use statement::{Call, Renamed, Scope};
 use tables::{Found, Kind};
 
@@ -98,6 +98,9 @@ impl<'a> Database<'a> {
                 continue;
             }
             self.check_names(step).await?;
+            if !self.is_captured(&step.target.text) {
+                self.scope.check_places(step)?;
+            }
             let hinted = |error| if self.renamed.is_some() { with_hint_at_renames(error) } else { error };
             let change = earlier.change(step).await.map_err(hinted)?;
             if let Some(table) = self.captured_name(&change.table) {
@@ -290,12 +293,8 @@ impl Relations for Database<'_> {
         if self.is_captured(name) { &[] } else { self.scope.order(name) }
     }
 
-    fn listed(&self, name: &str) -> Option<&[usize]> {
-        if self.is_captured(name) { Some(self.renamed?.listed.get(name)?) } else { self.scope.listed(name) }
-    }
-
-    fn widened(&self, name: &str, position: usize) -> Option<exact::Type> {
-        self.scope.widened(name, position).filter(|_| !self.is_captured(name))
+    fn shown(&self, name: &str) -> Option<&[Shown]> {
+        if self.is_captured(name) { Some(self.renamed?.shown.get(name)?) } else { self.scope.shown(name) }
     }
 
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {

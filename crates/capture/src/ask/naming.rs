@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use exact::{Code, Error, Result};
-use language::{Declaration, Scenario, Step, Table, WhatIf};
+use language::{Declaration, Scenario, Shown, Step, Table, WhatIf};
 use statement::{Renamed, Scope};
 use tables::{CapturedTables, Found, Id, Kind, TableMatch, Transaction};
 
@@ -33,7 +33,7 @@ pub async fn match_names(scope: &mut Scope, transaction: &Transaction, scenarios
 
 fn is_plain(renamed: &Renamed) -> bool {
     renamed.refusals.is_empty()
-        && renamed.listed.is_empty()
+        && renamed.shown.is_empty()
         && renamed.captured_names.iter().all(|(name, captured)| name == captured)
 }
 
@@ -50,11 +50,9 @@ async fn renamed(
     for name in tables.all_names() {
         let (holder, own) = (transaction.find_readable(name).await?.map(|found| found.entry), naming(name));
         let (mut written, contested) = columns_written(transaction, declaration, name, &own).await?;
-        let (mut words, mut places_read) = (vec![], 0);
+        let mut words = vec![];
         for step in &own {
-            let Some(own_words) = step.words_if_it_takes(name)? else { continue };
-            words.push(own_words);
-            places_read = places_read.max(step.places_read());
+            words.extend(step.words_if_it_takes(name)?);
         }
         // A `*` carries the names of today to wherever they are written, and `NATURAL` goes by them all.
         let is_meant = |column: &&str| words.iter().any(|words| words.contains(*column) || words.contains("natural"));
@@ -67,17 +65,10 @@ async fn renamed(
                     name: name.into(),
                     ..tables.name_as_typed(place, captured(place), holder.as_deref(), &written, &contested)?
                 };
-                let today = tables.places_today(place, holder.as_deref()).filter(|_| !words.is_empty());
-                let now = tables.today().find(|now| Some(&*now.name) == tables.names(place).1);
-                let now = now.or(holder.as_deref().map(|holder| &holder.table));
-                let is_needed =
-                    |at: usize| at < places_read || now.is_some_and(|now| is_meant(&&*now.columns[at].name));
-                let listed = today
-                    .map(|today| listed(&table, &today, &written, is_needed).ok_or_else(|| tables.places_error(place)));
                 Ok(Some(Match {
                     place,
+                    shown: tables.shown(place, &table, holder.as_deref(), &written),
                     table,
-                    listed: listed.transpose()?,
                     meant: (!own.is_empty()).then_some((name, id)),
                 }))
             }
@@ -98,7 +89,7 @@ async fn renamed(
             Ok(Match {
                 place,
                 table: tables.name_as_stored(place, captured(place), name, reference)?,
-                listed: None,
+                shown: None,
                 meant,
             })
         };
@@ -107,15 +98,15 @@ async fn renamed(
 
     let declaration = Declaration { tables: BTreeMap::new(), ..declaration.clone() };
     let mut renamed =
-        Renamed { declaration, captured_names: BTreeMap::new(), listed: BTreeMap::new(), refusals: BTreeMap::new() };
+        Renamed { declaration, captured_names: BTreeMap::new(), shown: BTreeMap::new(), refusals: BTreeMap::new() };
     for (name, matched) in &matches {
         let name = (*name).to_owned();
         match matched {
             Ok(own) if matches.iter().flat_map(|(_, other)| other).any(|other| own.collides_with(other)) => {
                 renamed.refusals.insert(name, tables.namesake_error(own.place));
             }
-            Ok(Match { place, table, listed, .. }) => {
-                renamed.listed.extend(listed.clone().map(|listed| (name.clone(), listed)));
+            Ok(Match { place, table, shown, .. }) => {
+                renamed.shown.extend(shown.clone().map(|shown| (name.clone(), shown)));
                 renamed.captured_names.insert(name.clone(), captured(*place).name.clone());
                 renamed.declaration.tables.insert(name, table.clone());
             }
@@ -123,23 +114,6 @@ async fn renamed(
         }
     }
     Ok(renamed)
-}
-
-/// The positions of a captured table's columns in the order of `today`, and then of the dropped ones that are `written`. Absent if a
-/// new column, for which the capture has no values, stands at a place that `is_needed`.
-fn listed(
-    table: &Table,
-    today: &[Option<usize>],
-    written: &BTreeSet<String>,
-    is_needed: impl Fn(usize) -> bool,
-) -> Option<Vec<usize>> {
-    if today.iter().enumerate().any(|(at, then)| then.is_none() && is_needed(at)) {
-        return None;
-    }
-    let kept = Vec::from_iter(today.iter().flatten().copied());
-    let dropped =
-        (0..table.columns.len()).filter(|at| !kept.contains(at) && written.contains(&table.columns[*at].name));
-    Some(kept.iter().copied().chain(dropped).collect())
 }
 
 /// What these statements may write as columns of a table, and those of them that another relation beside it has too.
@@ -181,8 +155,8 @@ struct Match<'a> {
     place: usize,
     /// Under that name, and with its columns as the statements name them.
     table: Table,
-    /// See [`Renamed::listed`].
-    listed: Option<Vec<usize>>,
+    /// See [`Renamed::shown`].
+    shown: Option<Vec<Shown>>,
     /// The name as it was written, and what it meant then. Absent if no statement has it.
     meant: Option<(&'a str, Id)>,
 }

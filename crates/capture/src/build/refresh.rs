@@ -145,7 +145,8 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
         let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
         let tables = pinned_tables(call, old, origin, &create).await?;
         check_names_are_as_captured(call, origin, alter).await?;
-        let so_far = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
+        let so_far =
+            bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
         needed = crate::scenarios::lines_needed(call, &alter.scenarios, so_far.declaration, reads).await?;
     }
     let alter = &AlterCapture { lines: [&alter.lines[..], &needed].concat(), ..alter.clone() };

@@ -217,8 +217,13 @@ impl Subject {
 
     /// The rows of a statement's question, after the `earlier` statements. It is asked once for those, unless an input `is_reached`.
     async fn in_statement(&self, call: &Call, name: &str, earlier: WhatIf, is_reached: bool) -> Result<(Table, Input)> {
-        let ask =
-            || (self.in_from)(call.beside(&self.scope, &self.select.relations()), name.to_owned(), earlier.clone());
+        let ask = || {
+            (self.in_from)(
+                call.beside(&self.scope, &self.what_if.names_read(self.select.relations())),
+                name.to_owned(),
+                earlier.clone(),
+            )
+        };
         if is_reached {
             return ask().await;
         }
@@ -230,7 +235,10 @@ impl Subject {
 
     /// For these queries of the baseline, which give the points or the target. They read the captures' tables as those were captured.
     async fn at_baseline(&self, queries: Vec<&Select>) -> Result<Subject> {
-        let mut subject = Subject { call: self.call.beside(&self.scope, &self.select.relations()), ..self.clone() };
+        let mut subject = Subject {
+            call: self.call.beside(&self.scope, &self.what_if.names_read(self.select.relations())),
+            ..self.clone()
+        };
         if !queries.is_empty() {
             let texts = Vec::from_iter(queries.iter().map(|query| query.tree().to_string()));
             let read = queries.into_iter().flat_map(Select::relations).collect();

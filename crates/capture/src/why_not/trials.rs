@@ -53,8 +53,9 @@ impl Trials {
                 trials => return trials,
             }
         }
-        let trials = Trials { cost: cost(&plan, inquiry.terms), plan, at_hand: Inputs::new(), suspects: relaxations.all() };
-        Ok(Trials { suspects: trials.suspects_by_running(inquiry, early).await?, ..trials })
+        let trials =
+            Trials { cost: cost(&plan, inquiry.terms), plan, at_hand: Inputs::new(), suspects: relaxations.all() };
+        Ok(Trials { suspects: trials.suspects_by_running(inquiry, algebra::prune(early)).await?, ..trials })
     }
 
     /// The operators of the plan, but for those that hold back no row, whichever others are relaxed.

@@ -190,17 +190,12 @@ impl Binder<'_> {
 
     /// The rows of a table, a capture or a system view.
     pub(super) fn scan(&mut self, name: &Name) -> Result<(Plan, Columns)> {
-        let (scanned, mut columns) = self.columns_of(name)?;
-        let mut plan = self.builder.scan(Source::Named(name.text.clone()), scanned, self.relations.order(&name.text));
-        for (position, (_, value)) in columns.iter_mut().enumerate() {
-            if let Some(ty) = self.relations.widened(&name.text, position) {
-                *value = self.builder.compute(&mut plan, value.clone().cast(ty)?).into();
-            }
+        let (scanned, columns) = self.columns_of(name)?;
+        if let Some(shown) = self.relations.shown(&name.text) {
+            return self.scan_as_shown(&name.text, &scanned, shown);
         }
-        if let Some(listed) = self.relations.listed(&name.text) {
-            columns = listed.iter().map(|position| columns[*position].clone()).collect();
-        }
-        Ok((plan, columns))
+        let order = self.relations.order(&name.text);
+        Ok((self.builder.scan(Source::Named(name.text.clone()), scanned, order), columns))
     }
 
     /// A new column for each of a relation's, and their names.

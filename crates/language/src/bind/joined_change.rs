@@ -42,7 +42,12 @@ impl Binder<'_> {
         };
         let is_mentioned = |position: &usize| self.scopes.mentions.iter().any(|used| used.column == row[*position]);
         let reads = (0..row.len()).filter(is_mentioned).collect();
-        let rows = self.finish_plan(rows)?;
+        let needed = match &effect {
+            Effect::Update(set) => set.iter().map(|(_, column)| *column).collect(),
+            Effect::Delete => vec![],
+            Effect::Insert => rows.columns(),
+        };
+        let rows = self.finish_plan_for(rows, needed)?;
         Ok(JoinedChange { table: table.name.clone(), effect, rows, row, reads, position: step.position })
     }
 
@@ -115,7 +120,13 @@ impl Binder<'_> {
     fn new_rows(&mut self, insert: &Insert, table: &Table) -> Result<Plan> {
         match &insert.rows {
             Inserted::Query(query) => {
-                let query = self.rows(query, Consumer::Query)?;
+                let mut query = self.rows(query, Consumer::Query)?;
+                // Nothing can read what goes to the columns that this version of the table lacks.
+                let surplus =
+                    self.relations.shown(&table.name).and_then(|all| all.get(table.columns.len()..query.outputs.len()));
+                if insert.columns.is_empty() && surplus.is_some_and(|last| last.iter().all(|it| it.position.is_err())) {
+                    query.outputs.truncate(table.columns.len());
+                }
                 let positions = inserted_positions(insert, table, [query.outputs.len()].into_iter())?;
                 let mut given = Vec::new();
                 for (position, output) in positions.into_iter().zip(query.outputs) {

@@ -49,6 +49,7 @@ mod relax;
 mod scope;
 mod select;
 mod series;
+mod shown;
 mod spelling;
 mod stable;
 mod subquery;
@@ -79,6 +80,7 @@ use self::qualify::WrittenCosts;
 use self::query::{BoundQuery, Output};
 use self::relax::Switches;
 use self::scope::{Clause, Scope, Scopes};
+pub use self::shown::Shown;
 pub(crate) use self::types::stored_column;
 use self::typing::Typing;
 use crate::build::subqueries::Subqueries;
@@ -95,13 +97,8 @@ pub trait Relations {
         &[]
     }
 
-    /// The positions of the columns that it shows in `FROM`, in the order of `*`, unless that is all in their own.
-    fn listed(&self, _name: &str) -> Option<&[usize]> {
-        None
-    }
-
-    /// The type that it shows the column at this position in, unless that is the column's own.
-    fn widened(&self, _name: &str, _position: usize) -> Option<Type> {
+    /// The columns that it shows in `FROM`, in the order of `*`, unless those are its own.
+    fn shown(&self, _name: &str) -> Option<&[Shown]> {
         None
     }
 
@@ -330,6 +327,13 @@ impl<'a> Binder<'a> {
     }
 
     fn finish_plan(&mut self, plan: Plan) -> Result<Plan> {
+        let columns = plan.columns();
+        self.finish_plan_for(plan, columns)
+    }
+
+    /// Only the `needed` ones of its columns will be read.
+    fn finish_plan_for(&mut self, plan: Plan, needed: Vec<exact::Column>) -> Result<Plan> {
+        let plan = self.without_lacking_columns(plan, needed)?;
         let is_captured = self.typing.parameters.is_some();
         if self.typing.describing {
             return Ok(plan);
@@ -343,12 +347,12 @@ impl<'a> Binder<'a> {
     }
 
     fn whole_relation(&mut self, name: &Name) -> Result<Query> {
-        if self.relations.listed(&name.text).is_some() {
+        if self.relations.shown(&name.text).is_some() {
             let (mut plan, shown) = self.scan(name)?;
             let (names, values): (Vec<_>, _) = shown.into_iter().unzip();
             let columns = self.builder.materialize(&mut plan, values);
             let fields = names.into_iter().zip(&columns).map(|(name, column)| self.field(name, *column)).collect();
-            return Ok(Query { plan: plan.keep(columns), fields });
+            return Ok(Query { plan: self.finish_plan(plan.keep(columns))?, fields });
         }
         let table = self.table(name)?;
         let columns = self.columns_of(name)?.0;

@@ -36,6 +36,9 @@ pub(crate) fn condition(text: &str, qualifier: Option<Qualifier>) -> Result<Cond
 
 /// Statements parted by semicolons.
 pub(crate) fn what_if(text: &str, qualifier: Option<Qualifier>) -> Result<WhatIf> {
+    // A question's rows are kept by its text. One in here reads the captured tables, and its twin outside those of today.
+    let apart = super::questions(text)?.into_iter().map(|(open, _)| (open..open + 1, "(/**/".to_owned()));
+    let text = Rewritten::of_spans(text, apart.collect()).text;
     // The line's end closes a comment.
     let steps = whole(&format!("({text}\n)"), qualifier, |reader| reader.lines(Reader::step))?;
     Ok(WhatIf(steps.into_iter().map(|step| Arc::new(Step { origin: Origin::Quoted, ..step })).collect()))

@@ -91,7 +91,8 @@ impl VisitorMut for Editor<'_> {
             *expr = verbatim(literal, Name::of_relation(&call.name).position);
         } else if let Expr::Function(call) = expr
             && crate::bind::start_of_age_today(call).is_some()
-            && let (Some(today), ast::FunctionArguments::List(list)) = (self.captured_at(exact::Type::Date), &mut call.args)
+            && let (Some(today), ast::FunctionArguments::List(list)) =
+                (self.captured_at(exact::Type::Date), &mut call.args)
         {
             let today = verbatim(today, Name::of_relation(&call.name).position);
             list.args.insert(0, ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(today)));

@@ -218,7 +218,7 @@ fn points_targets_and_questions_in_statements_see_the_tables_as_captured() -> Re
 
     let first = "SWEEP $x IN (SELECT max(x) FROM plans p (x)) SELECT $x FROM fees";
     client.execute("ALTER TABLE plans DROP COLUMN plan_id")?;
-    assert!(refusal(&mut client, first).contains("have other places or types"));
+    assert_eq!(client.execute(first)?.rows[0][0].as_deref(), Some("0.020000"));
     client.execute("ALTER TABLE plans ADD COLUMN promo integer")?;
     client.execute("UPDATE plans SET fee = 3")?;
     assert_eq!(client.execute(&statements[0])?.rows[0][0].as_deref(), Some("2.00"));

@@ -32,7 +32,8 @@ fn random_call(rng: &mut StdRng) -> (String, String) {
     let start = rng.random_range(0..4);
     let bounds = ["UNBOUNDED PRECEDING", "2 PRECEDING", "CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"];
     let end = pick(rng, &bounds[start.max(1)..]);
-    let exclusion = pick(rng, &["NO OTHERS", "NO OTHERS", "CURRENT ROW", "GROUP", "TIES"]);
+    // Some frames without their ties are refused for the calls that fetch a row.
+    let exclusion = pick(rng, &["NO OTHERS", "NO OTHERS", "CURRENT ROW", "GROUP", "TIES"][..if folds { 5 } else { 4 }]);
     let over = format!("OVER ({partition} {order} BETWEEN {} AND {end} EXCLUDE {exclusion})", bounds[start]);
     (format!("{ours} {over}"), if folds { format!("{ids} {over}") } else { format!("ARRAY[{ids} {over}]") })
 }
@@ -67,7 +68,9 @@ fn sources_are_the_rows_that_windows_read() -> anyhow::Result<()> {
         }
         ours.execute(&format!("CREATE OR REPLACE CAPTURE c AS SELECT id, k, day, v FROM {rows}"))?;
         let question = pick(rng, &["id = 7", "id IN (3, 20)", "k = 2 AND day > 5", "day = 4", "v = 3", "day IS NULL"]);
-        let right = format!("SELECT DISTINCT fed FROM {pairs} p JOIN {rows} USING (id) WHERE {question} AND fed >= 0 ORDER BY 1");
+        let right = format!(
+            "SELECT DISTINCT fed FROM {pairs} p JOIN {rows} USING (id) WHERE {question} AND fed >= 0 ORDER BY 1"
+        );
         let got = ours.execute(&format!("SELECT id FROM sources('c', 't', '{question}') ORDER BY 1"));
         let got = got.unwrap_or_else(|error| panic!("seed {seed}: {rows} WHERE {question}: {error}"));
         assert_eq!(got.rows, postgres.execute(&right)?.rows, "seed {seed}: {rows} WHERE {question}");

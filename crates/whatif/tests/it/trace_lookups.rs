@@ -53,23 +53,34 @@ fn counts_are_postgresqls_beside_lookups() -> anyhow::Result<()> {
         let rows = |join: &str, condition: &str| {
             let from = format!("calls {join} plans USING (plan)");
             match shape {
-                0 => format!("SELECT id, a, {of_a} AS b FROM (SELECT id, kind, {a} AS a FROM {from} WHERE {condition}) s"),
-                1 => format!("SELECT id, {a} AS a, {b} AS b FROM (SELECT id, kind, seconds + 1 AS seconds, free FROM {from} WHERE {condition}) s"),
-                2 => format!("SELECT id, a, {b} AS b FROM (SELECT * FROM {from} WHERE {condition}) s LEFT JOIN LATERAL (SELECT {a} AS a) l ON true"),
+                0 => format!(
+                    "SELECT id, a, {of_a} AS b FROM (SELECT id, kind, {a} AS a FROM {from} WHERE {condition}) s"
+                ),
+                1 => format!(
+                    "SELECT id, {a} AS a, {b} AS b FROM (SELECT id, kind, seconds + 1 AS seconds, free FROM {from} WHERE {condition}) s"
+                ),
+                2 => format!(
+                    "SELECT id, a, {b} AS b FROM (SELECT * FROM {from} WHERE {condition}) s LEFT JOIN LATERAL (SELECT {a} AS a) l ON true"
+                ),
                 _ => format!("SELECT id, {a} AS a, {b} AS b FROM {from} WHERE {condition}"),
             }
         };
-        let query = pick(rng, &["@", "SELECT a, b, count(*) FROM (@) q GROUP BY 1, 2", "SELECT DISTINCT a, b FROM (@) q"])
-            .replace('@', &rows("JOIN", &filters.join(" AND ")));
-        let question = pick(rng, &["a = 10", "a = 20", "a IS NULL", "b >= 10", "a < b", "a = 0 OR b = 20", "a > 0 AND b IS NULL"]);
+        let query =
+            pick(rng, &["@", "SELECT a, b, count(*) FROM (@) q GROUP BY 1, 2", "SELECT DISTINCT a, b FROM (@) q"])
+                .replace('@', &rows("JOIN", &filters.join(" AND ")));
+        let question =
+            pick(rng, &["a = 10", "a = 20", "a IS NULL", "b >= 10", "a < b", "a = 0 OR b = 20", "a > 0 AND b IS NULL"]);
 
         let mut counted = |join, passed: usize| {
             let condition = filters[..passed].iter().map(String::as_str).chain(["true"]).join(" AND ");
-            let count = postgres.execute(&format!("SELECT count(*) FROM ({}) q WHERE {question}", rows(join, &condition)));
+            let count =
+                postgres.execute(&format!("SELECT count(*) FROM ({}) q WHERE {question}", rows(join, &condition)));
             count.unwrap().scalar().unwrap().parse::<i64>().unwrap()
         };
-        let left = [counted("LEFT JOIN", 0)].into_iter().chain((0..=filters.len()).map(|passed| counted("JOIN", passed)));
-        let right = left.tuple_windows().map(|(came, left)| vec![came.to_string(), (came - left).to_string()]).collect_vec();
+        let left =
+            [counted("LEFT JOIN", 0)].into_iter().chain((0..=filters.len()).map(|passed| counted("JOIN", passed)));
+        let right =
+            left.tuple_windows().map(|(came, left)| vec![came.to_string(), (came - left).to_string()]).collect_vec();
 
         ours.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query}"))?;
         let got = ours.execute(&format!("SELECT rows_in, rows_dropped FROM trace('c', '{question}')"));
