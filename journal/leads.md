@@ -4,7 +4,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
-- `COMPARE SELECT DISTINCT total … LIMIT 1` takes the total for a key, so its row vanishes and appears. Version 0.4 paired it.
 - A sort-merge join compares intervals as text. Joins of three million rows were right, but nobody confirmed that they took that join.
 - In [26 questions about a few customers](fuzzing.md) we answered where PostgreSQL failed. Nobody has looked whose row fails.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 788 are mended, and 62 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 803 are mended, and 54 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -15,9 +15,6 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
-| [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | wrong |
-| [`sources()` leaves out the rows that reach a cell through a window's frame](sources_leave_out_a_windows_frame.md) | wrong |
-| [`trace()` says that a filter drops nothing, if the column asked about comes from a subquery that looks up a range](trace_hides_drops_before_a_correlated_lookup.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [A node can be resident at a quarter above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
@@ -38,8 +35,6 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
-| [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) | refused |
-| [A sweep's axis is refused if it goes by the places of a captured table's moved columns, or reads one whose type has changed](axis_is_refused_after_a_column_is_dropped.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
@@ -49,15 +44,12 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [More rare requests fail where PostgreSQL answers](more_small_differences_from_postgresql.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
-| [Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row](rerun_why_not_gives_up_on_idle_operators.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
-| [A sweep whose axis reads a captured lake gets `WI001` once the captured files are gone](sweep_is_refused_once_its_axis_lake_has_moved_on.md) | refused |
 | [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
-| [`WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present](why_not_refuses_a_query_with_age.md) | refused |
 | [The workbench cannot upload a file with 400 long headings](workbench_refuses_a_file_of_many_long_headings.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
@@ -173,11 +165,13 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [`COMPARE` on an accepted capture had its sides in two editions of a time zone](accepted_capture_compares_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) |  |
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
+| [After `DROP COLUMN`, a join's list of aliases went by the captured places](aliases_of_a_join_have_the_captured_places.md) |  |
 | [An analyst's `SEEK` over a question went by whole numbers](analysts_seek_over_a_question_goes_by_whole_numbers.md) |  |
 | [A question in `FROM` brought the session's scenario, though it read no capture](answer_takes_the_sessions_scenario_without_a_capture.md) | Under `SET scenario`, a question's names are looked up once more. |
 | [An array on `pg_catalog` was spelt in Arrow's way](array_on_pg_catalog_is_misspelt.md) |  |
 | [A parameter that is declared `text[]` is compared as one text](array_parameter_is_taken_for_a_text.md) | `SELECT $1` and `concat($1)` of an array gave its text as it was sent, and are refused now. Cast it to text. |
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
+| [An axis and a statement's question still read today's rows in two shapes](axis_and_question_still_read_todays_table.md) | `42P09` also comes if a statement's subquery reads a capture with another version of that table. |
 | [A sweep's axis missed a column that was added since the capture](axis_misses_a_column_added_since_the_capture.md) | It goes by words, so another table's column of that name is refused too. |
 | [A backup has rows that were sent seconds after its `taken_at`](backup_has_rows_from_after_its_taken_at.md) | At times one more read of the catalog. |
 | [A `BACKUP` that fails with an error other than 40003 exists all the same](backup_that_failed_is_listed.md) |  |
@@ -197,6 +191,7 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [`COMMIT AND CHAIN` is not understood](commit_and_chain_is_not_understood.md) |  |
 | [`COMPARE` of a `DISTINCT` said that every row vanished](compare_of_distinct_says_that_every_row_vanished.md) |  |
 | [COMPARE took a float column for part of the key](compare_takes_floats_for_keys.md) |  |
+| [`COMPARE SELECT DISTINCT total … LIMIT 1` took the total for a key](compare_takes_the_one_sum_under_a_limit_for_a_key.md) |  |
 | [A view's computed column is listed with a precision and scale that nobody declared](computed_column_is_listed_with_a_made_up_scale.md) |  |
 | [`CREATE TABLE AS` gave a plain `numeric` for a `CASE` whose condition is a constant](constant_case_loses_the_declared_scale.md) |  |
 | [Under ROLLUP, an expression over a key that is a constant date differed in the totals](constant_date_in_a_rollup.md) |  |
@@ -365,6 +360,7 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [relaxed_sql did not run in PostgreSQL if a sorted branch of a UNION had NULL as a column](relaxed_sql_sorts_by_an_untyped_literal.md) |  |
 | [An explanation did not hold in PostgreSQL where relaxed SQL could not name the order of a window's ties](relaxed_sql_still_leaves_ties_open.md) | Such relaxed SQL is longer. A window with `lag` or the like computes a `row_number` too if another follows. Rows that are alike may be paired otherwise with the results of two windows than before. |
 | [A transaction that renames a view brings it back, though it has been dropped meanwhile](rename_brings_back_a_dropped_view.md) |  |
+| [After a rename, a named scenario read today's rows under a statement's question](rename_turns_a_named_scenario_to_todays_rows.md) |  |
 | [Once a column was replaced by another of its name, declared scenarios failed or gave the baseline](replaced_column_refuses_declared_scenarios.md) | That refusal lasts until the capture is refreshed, and goes by the name anywhere in a statement that changes or reads the table. At first it went by all statements, and so refused those about other tables. |
 | [A machine that woke after it had been replaced shared its successor's lease, and missed writes](replaced_machine_answers_the_old_way.md) | A node that returns after a reboot, on another disk or from 0.2, while the map still has it as up, waits up to a lease (7 s) before it serves. |
 | [An object that was overwritten during its load gave rows of both versions](replaced_object_loads_a_mixture.md) | One optional field in the description of a file that nodes send each other. |
@@ -383,9 +379,11 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [After a table was renamed, its captures answered scenarios on it with the baseline](scenario_on_a_renamed_table_is_ignored.md) | A scenario looks up the current entry of each of its capture's tables. A sweep over a capture with renamed tables goes point by point. |
 | [A scenario's `*` had the captured order of columns](scenario_star_has_the_old_order_of_columns.md) | A sweep with such a statement asks its points one by one, as after a rename. |
 | [A scenario's `*` kept a dropped last column](scenario_star_keeps_a_dropped_last_column.md) |  |
+| [After `ADD COLUMN`, a scenario's `*` left the new column out](scenario_star_leaves_out_an_added_column.md) | Such a statement gets `42703`, since the capture has no values for the column. |
 | [A scheduled capture stayed stale after its table was renamed](scheduled_capture_stays_stale_after_a_rename.md) | A rename alone no longer makes any capture stale. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
 | [`SEEK` cut its values to 32 bits](seek_cuts_its_values_to_32_bits.md) | A search across that limit asks its points one by one. A vector whose bounds do not prove a fit is read once more. |
+| [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | A target that is out of reach takes up to a minute, or 3 s where the range is given up. Whether it is depends on the pace of the tries, so a busy cluster may say `not_found` where an idle one says `unreachable`. |
 | [`SEEK` named neither neighbour of the crossing](seek_names_neither_neighbour.md) |  |
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
 | [`SERIALIZABLE` commits although a system view that it read has changed](serializable_ignores_system_views.md) | More `40001` under `SERIALIZABLE`. Other commits wait for the two steps of one that has listed names. Serializable commits that looked up the same schema take turns. A block's snapshot is now also taken by `whatif.captures`. |
@@ -404,6 +402,7 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [sources() gave both of two identical rows where a LIMIT was over a join or under an aggregate](sources_gives_both_twins_over_a_join.md) | For such a query, if there are twins, `sources()` sorts the traced table by all its columns, once for each time that it reads it. |
 | [sources() gave both of two identical rows under LIMIT 1](sources_gives_both_twins_under_a_limit.md) |  |
 | [With a correlated subquery, sources() returned other rows of the outer table](sources_gives_rows_that_fed_nothing.md) |  |
+| [`sources()` leaves out the rows that reach a cell through a window's frame](sources_leave_out_a_windows_frame.md) | Several more sorts for each frame: of the partitions that the condition names, or else of all. They grow as a sort does, and not with the frames' widths. |
 | [Under OR, sources() returned every row of an IN's subquery, and rows for a NOT EXISTS](sources_of_a_membership_test.md) |  |
 | [Spark's 0001-01-01 was loaded as 30 December 1 BC](spark_legacy_dates_are_two_days_out.md) |  |
 | [Spark's quotes in CSV, and its intervals in Parquet, are misread in silence](sparks_csv_and_intervals_are_misread.md) | PostgreSQL loads such a field, without its quotes, and we do not. Spark's doubled backslash in a field without a quote still needs `ESCAPE`, since nothing tells it from two. |
@@ -436,6 +435,7 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [`trace()` beside an accepted capture mixed two editions of a time zone](trace_beside_an_accepted_capture_mixes_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [`trace()` carried only some keys across a join](trace_carries_only_some_keys_across_a_join.md) |  |
 | [`trace()` found no rows for a row whose key was a number's text](trace_compares_a_keys_text_with_the_other_sides_spelling.md) |  |
+| [`trace()` says that a filter drops nothing, if the column asked about comes from a subquery that looks up a range](trace_hides_drops_before_a_correlated_lookup.md) |  |
 | [`trace()` hid what a filter in `ON` dropped](trace_hides_what_a_filter_in_on_drops.md) |  |
 | [`trace()` lost a missing group whose key was a float or a plain numeric](trace_loses_a_missing_group_of_floats.md) |  |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
@@ -744,7 +744,10 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | Bug | What the fix costs |
 |---|---|
 | [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
+| [After `ADD COLUMN`, an axis was refused beside a named scenario](add_column_stops_sweeps_beside_a_named_scenario.md) |  |
+| [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) |  |
 | [An archive on S3 takes objects in deeper folders for its own files](archive_on_s3_lists_what_lies_deeper.md) |  |
+| [A sweep's axis is refused if it goes by the places of a captured table's moved columns, or reads one whose type has changed](axis_is_refused_after_a_column_is_dropped.md) |  |
 | [A `BACKUP` whose key may list and write, but not read, fails](backup_needs_to_read_its_bucket.md) | Such a key cannot check the files that the archive has, so each backup writes them all again. |
 | [A `SELECT` with neither columns nor `FROM` was a syntax error](bare_select_is_a_syntax_error.md) |  |
 | [On a node with little memory, a lone statement could be refused for what caches held](caches_do_not_give_way.md) |  |
@@ -817,6 +820,7 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
 | [psql's `\password` always failed](psql_password_is_refused.md) |  |
 | [A query was refused in its own turn, because others took the room out of theirs](query_is_refused_in_its_turn_while_others_are_served.md) | A query that can never find room is refused later while others in line do. |
+| [A statement's question went by the grants of the pinned version](question_goes_by_the_pinned_versions_grants.md) |  |
 | [A question in a sweep could not read the sweep's input](question_in_a_sweep_cannot_read_its_input.md) | The numeric columns of a question that reads an input are described without a scale. |
 | [A question in `FROM` could not read a view, and `SEEK` took no quoted target](question_in_from_cannot_read_a_view.md) | A question in `FROM` is parsed once more. |
 | [Grouping sets with `k + 2` beside `k + '2'` were refused](quoted_number_makes_a_twin_key.md) |  |
@@ -833,6 +837,7 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [WHY NOT was refused for a query that had one of the names which relaxed SQL adds](relaxed_sql_takes_the_querys_names.md) |  |
 | [WHY NOT was refused where a subquery had the `*` of a relation that relaxed SQL numbers](relaxed_sql_widens_an_outer_star.md) |  |
 | [A rerun of long rows did not shrink its waves](rerun_of_long_rows_does_not_shrink_its_waves.md) | A wave that does not fit is run again. |
+| [Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row](rerun_why_not_gives_up_on_idle_operators.md) | One more run for each operator, in a search by reruns. |
 | [After a restore into another number of shards, a scheduled capture over a view never refreshes itself again, and `PURGE` fails on it](restore_into_other_shards_stops_a_schedule.md) |  |
 | [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) |  |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
@@ -851,6 +856,7 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
 | [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
 | [The line that was suggested for a parameter outside its domain got 42710 from ALTER CAPTURE](suggested_parameter_line_is_refused.md) |  |
+| [A sweep whose axis reads a captured lake gets `WI001` once the captured files are gone](sweep_is_refused_once_its_axis_lake_has_moved_on.md) |  |
 | [A sweep missed its input in a call's string](sweep_misses_its_input_in_a_calls_string.md) |  |
 | [A sweep overlooked an input that its named scenario used](sweep_overlooks_a_named_scenarios_input.md) |  |
 | [A sweep over quoted dates or NULL failed with a type error](sweep_refuses_quoted_values.md) |  |
@@ -878,6 +884,7 @@ Each has a page: how it showed, its cause, its fix and its test. 788 are mended,
 | [A view with a column called `scenario` was refused after a reload](view_with_the_word_scenario_is_refused.md) | None. [It still does not look into the scenario](view_is_refused_for_a_table_that_its_scenario_leaves.md). |
 | [WHY NOT gave 53400 where only one of many operators could affect the row](why_not_gives_up_on_a_question_that_can_fail.md) |  |
 | [With WHY NOT in ALLOW, a query that runs could not be captured](why_not_makes_the_capture_fail.md) | Such a capture needs its pinned versions for `WHY NOT`. |
+| [`WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present](why_not_refuses_a_query_with_age.md) |  |
 | [WHY NOT under a scenario that is not declared got WI001, though the same WHAT IF was rerun](why_not_refuses_undeclared_scenarios.md) | Each set of operators that such a search tries is a rerun. |
 | [A table of 1,200 columns with long names can never be purged, so its deleted rows cannot be erased](wide_table_can_never_be_purged.md) |  |
 | [The workbench compared nothing if a key with a fraction and an `integer` each tell the rows apart](workbench_compares_nothing_beside_an_integer.md) |  |

@@ -1,6 +1,6 @@
 # `ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of questions
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of questions
 
 **Cause.** `lines_needed` in `capture/src/scenarios.rs` passes over statements that have no table.
 
-**Fix.** None yet. Admit the value, or refuse the contradiction when the capture is made.
+**Fix.** The parameter's list or range is widened to have the value, and the notice tells the new line. A value that comes from a subquery or an input lifts the limit. An older capture gets it by `ALTER CAPTURE … ALLOW (SCENARIO name)`.
 
-**Way round.** Add the value to the list.
-
-**Test.** `bugs/open/refused/allow_scenario_leaves_out_its_parameter.py`.
+**Test.** `golden/allowed_scenario_sets_a_parameter.slt`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A sweep's axis is refused if it goes by the places of a captured table's moved columns, or reads one whose type has changed
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the last mends to questions, WHY NOT, roles and purges
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the last mends to questions, WHY NOT, roles and 
 
 **Cause.** They must read the pinned version, but are described with today's columns. `Call::turn_to_pinned` can rename columns, and neither move nor cast them. Today's rows would mix two versions in one answer.
 
-**Fix.** None yet. The pinned version could be read through a projection to today's places and types.
+**Fix.** The pinned version is [scanned with today's columns](../columns-of-today.md), and a number is cast if that rounds nothing. Still refused, since the capture has no right answer: a column of another kind of type, and a table that has been reloaded. So is a question's own `INSERT` into moved columns without their names.
 
-**Way round.** `REFRESH CAPTURE`, or write the values out.
-
-**Test.** `bugs/open/refused/axis_is_refused_after_a_column_is_dropped.py`.
+**Test.** `golden/axis_after_columns_have_changed.slt`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of questions
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of questions
 
 **Cause.** `Trials::prepare` in `capture/src/why_not/trials.rs` suspects every operator when the inquiry reads tables.
 
-**Fix.** None yet. Rule out the operators that hold back no row, as it does on terms.
+**Fix.** It first asks of each conjunct whether it holds back any row in question, whichever others are relaxed. One that can fail stays a suspect.
 
-**Way round.** Declare the scenario.
+**Test.** `golden/why_not_reruns_past_idle_operators.slt`.
 
-**Test.** `bugs/open/refused/rerun_why_not_gives_up_on_idle_operators.py`.
-
-**Cost.** None.
+**Cost.** One more run for each operator, in a search by reruns.

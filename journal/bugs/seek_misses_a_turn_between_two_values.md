@@ -1,6 +1,6 @@
 # `SEEK` can miss a turn between two values that it tried, and still gives a verdict
 
-State: open
+State: mended
 Class: wrong
 Found by: not recorded
 
@@ -8,10 +8,8 @@ Found by: not recorded
 
 **Cause.** `capture/src/explore/seek.rs` judges the whole range by 33 values.
 
-**Fix.** None yet. A verdict about the whole range needs every value, or a proof that the result is monotone. Without one it should claim less.
+**Fix.** If the 33 values do not reach the target, the others are tried, in ever finer steps. `unreachable` now means that all were. Where that would take over a minute or 1,048,576 tries, or a value has no result, the verdict is the new `not_found`. A range of up to 4,096 values is also tried whole before `nearest`. No proof of monotony was built.
 
-**Way round.** `SWEEP` the range first.
+**Test.** `golden/seek_tries_every_value.slt`.
 
-**Test.** `bugs/open/wrong/seek_misses_a_turn_between_two_values.py`.
-
-**Cost.** None.
+**Cost.** A target that is out of reach takes up to a minute, or 3 s where the range is given up. Whether it is depends on the pace of the tries, so a busy cluster may say `not_found` where an idle one says `unreachable`.

@@ -1,6 +1,6 @@
 # `sources()` leaves out the rows that reach a cell through a window's frame
 
-State: open
+State: mended
 Class: wrong
 Found by: not recorded
 
@@ -8,10 +8,8 @@ Found by: not recorded
 
 **Cause.** It follows a window's row only to its own input row.
 
-**Fix.** None yet. It would have to follow the frame of each window whose value is shown.
+**Fix.** The result's rows are traced to each window whose value they depend on, and the rows that its calls read are traced on to the table (`provenance/src/frames.rs`). That is the frame of an aggregate, and the row that `lag` or `first_value` fetches. A rank takes no value from another row.
 
-**Way round.** Ask for the whole partition's rows.
+**Test.** `sources::sources_are_the_rows_that_windows_read`, against the ids that PostgreSQL collects over random frames.
 
-**Test.** `bugs/open/wrong/sources_leave_out_a_windows_frame.py`.
-
-**Cost.** None.
+**Cost.** Several more sorts for each frame: of the partitions that the condition names, or else of all. They grow as a sort does, and not with the frames' widths.

@@ -1,6 +1,6 @@
 # A sweep whose axis reads a captured lake gets `WI001` once the captured files are gone
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the last mends to trace, questions, lakes and views
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the last mends to trace, questions, lakes and vi
 
 **Cause.** An axis reads a captured table as it was captured, and the lake no longer has those rows.
 
-**Fix.** None yet. Today's rows would mix two versions in one answer.
+**Fix.** An axis reads the capture's variables where they will do, as a scenario's subquery does (`Database::readable`). One that needs more of the lost files still gets `WI001`.
 
-**Way round.** `REFRESH CAPTURE`, or write the points out.
-
-**Test.** `bugs/open/refused/sweep_is_refused_once_its_axis_lake_has_moved_on.py`.
+**Test.** `bugs/mended/sweep_is_refused_once_its_axis_lake_has_moved_on.py`.
 
 **Cost.** None.

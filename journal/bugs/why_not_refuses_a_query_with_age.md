@@ -1,6 +1,6 @@
 # `WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of questions
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of questions
 
 **Cause.** `age(x)` reads the clock. `Editor::present` in `language/src/relaxable/editor.rs` writes out only `now()` and its like, and the relaxed query is bound without a clock.
 
-**Fix.** None yet. Write it out with the captured date.
+**Fix.** Relaxed SQL writes out the captured date as its first argument.
 
-**Way round.** Write `age(current_date, x)`.
-
-**Test.** `bugs/open/refused/why_not_refuses_a_query_with_age.py`.
+**Test.** `golden/why_not_beside_age.slt`.
 
 **Cost.** None.

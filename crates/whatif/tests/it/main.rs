@@ -47,6 +47,7 @@ mod protocol;
 mod provisioning;
 mod pruning;
 mod questions;
+mod random_questions;
 mod raw;
 mod refresh;
 mod relaxed_sql;
