@@ -4,7 +4,7 @@
 //! A column that the version cannot give is an error only if the finished plan depends on it.
 
 use algebra::{Plan, Source};
-use exact::{Column, Error, Expr, Result, Type};
+use exact::{Column, Expr, Result, Type};
 
 use super::Binder;
 
