@@ -48,13 +48,19 @@ const SELECTS: [&str; 6] = [
     "SELECT coalesce(sum(total_difference), 0) AS n FROM (COMPARE SELECT * FROM revenue) c",
     "SELECT coalesce(max(total), 0) AS n FROM (WHAT IF (UPDATE plans SET fee = fee * @) TABLE revenue) q",
     "SELECT coalesce(sum(total), 0) AS n FROM (WHAT IF (UPDATE plans SET fee = fee * $y) SWEEP $y IN (2, 3) TABLE revenue) q",
-    "SELECT coalesce(sum(total * y), 0) AS n FROM (SWEEP $y IN (SELECT c FROM (SELECT fee FROM plans) p (c)) TABLE revenue) q",
+    "SELECT coalesce(sum(total), 0) AS n FROM (SWEEP $y IN (SELECT fee FROM (TABLE plans) p) SELECT total * $y AS total FROM revenue) q",
 ];
 
 type Rows = Vec<Vec<String>>;
 
+/// The texts of statements are left empty, since a view has them with whole names.
 fn rows(client: &mut Connection, sql: &str) -> Result<Rows> {
-    Ok(client.execute(sql)?.golden_rows())
+    let answer = client.execute(sql)?;
+    let mut rows = answer.golden_rows();
+    for text in answer.names.iter().positions(|name| name == "statement") {
+        rows.iter_mut().for_each(|row| row[text].clear());
+    }
+    Ok(rows)
 }
 
 fn started() -> Result<(Service, Connection)> {
