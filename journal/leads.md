@@ -9,11 +9,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
 - A view that picks some of a question's columns by a list of names may get others once its capture is replaced, if its own columns stay the same.
 
-## Could leak
-
-- A user without the table can still choose a hidden group's key if that has a scale.
-- A shuffle's scratch files were still on the disks 19 s after the last read, so purged rows may outlast "within seconds".
-
 ## Could hang or starve
 
 - One lost piece voids a level that lies beside its shards, and the scans that follow starve its remaking. That may be why [scans back up](bugs/scans_back_up_during_repair.md). A trial showed it only at times, and its control has failed.

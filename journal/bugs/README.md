@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 803 are mended, and 54 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 806 are mended, and 54 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -579,6 +579,7 @@ Each has a page: how it showed, its cause, its fix and its test. 803 are mended,
 | [A `REVOKE` stops neither an open cursor nor an uncommitted write, if the table is dropped afterwards](drop_undoes_a_revoke_for_cursors_and_commits.md) | Work on a dropped table gets `42501` if its node had no lease at the drop, or has heard of 4 MiB of drops since. |
 | [An analyst filled the disk with captures that she had dropped](dropped_captures_fill_the_disk.md) | On a disk that is nearly full, a capture can [wait for a few seconds](capture_is_refused_just_after_a_drop.md) after another was dropped. Each capture of an analyst's reads the manifests that are superseded. |
 | [A user who had been dropped came back after a voter had stalled](dropped_user_comes_back.md) | One more transaction for each change of a user. |
+| [A user without the table reads a chosen customer's total, if his id is a float, has a scale, or orders a window](float_key_or_window_order_singles_out_a_customer.md) | Under `ALL`, such a user can no longer set a fee that is carried along in a hidden `GROUP BY`, until the owner adds a line that names it. |
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |
 | [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
 | [`CREATE TABLE IF NOT EXISTS` settled for an analyst's capture](if_not_exists_settles_for_an_analysts_capture.md) | PostgreSQL skips whoever owns the relation. |
@@ -614,6 +615,7 @@ Each has a page: how it showed, its cause, its fix and its test. 803 are mended,
 | [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
+| [A reader's copy of a shuffle's file stays for up to a minute](readers_copy_of_a_shuffle_stays_a_minute.md) |  |
 | [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
 | [A capture that is made beside a `PURGE` and a reload has the erased rows](reload_lets_a_capture_bring_back_purged_rows.md) | After a plain `DROP TABLE` such a statement gets `42P01`, where it used to commit a capture without its table. |
 | [`RESET ALL` undoes `SET ROLE`, so a pool's connection gets its login's rights back](reset_all_gives_up_the_role.md) |  |
@@ -880,6 +882,7 @@ Each has a page: how it showed, its cause, its fix and its test. 803 are mended,
 | [Dropping or retyping a column that a view has never seen breaks the view for good](view_dies_when_later_column_changes.md) |  |
 | [A view's question is refused after a column is renamed and renamed back](view_is_refused_after_a_rename_and_back.md) | None of its own. |
 | [A view is refused after a reload of a table that its scenario does not change](view_is_refused_for_a_table_that_its_scenario_leaves.md) | None of its own. |
+| [A user who may write to a table and read a view of it cannot do both in one statement](view_lends_nothing_to_a_write_to_its_table.md) |  |
 | [A view whose query has a constant that fails could not be made](view_of_a_failing_constant_is_refused.md) |  |
 | [A view with a column called `scenario` was refused after a reload](view_with_the_word_scenario_is_refused.md) | None. [It still does not look into the scenario](view_is_refused_for_a_table_that_its_scenario_leaves.md). |
 | [WHY NOT gave 53400 where only one of many operators could affect the row](why_not_gives_up_on_a_question_that_can_fail.md) |  |

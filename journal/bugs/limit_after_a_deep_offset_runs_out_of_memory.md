@@ -8,7 +8,7 @@ Found by: a tester (a model) of the core's evaluator
 
 **Cause.** Not confirmed. Under a limit each shard sorts too, and past 100,000 rows those are whole sorts, which probably starve each other.
 
-**Fix.** None yet. Leave the `LIMIT` out, and fetch from a cursor.
+**Fix.** None yet. [Smaller waves](large_shard_can_never_be_purged_or_updated.md) do not help: it is the operators' memory that runs out. Leave the `LIMIT` out, and fetch from a cursor.
 
 **Test.** `bugs/open/refused/limit_after_a_deep_offset_runs_out_of_memory.py` is expected to fail.
 

@@ -86,9 +86,9 @@ impl Node {
             let catalog = CatalogClient::new(&context, backend, node.clone());
             let senders = Senders::new(&catalog);
             let peers = Peers::new(&context, &catalog, network, node.clone());
-            let fetcher = Fetcher::new(&context, &disk, &catalog, &peers);
-            let manifests = Manifests::new(&catalog, &peers, &fetcher);
             let scratch = ScratchWrites::new(&context, &disk, &catalog, &peers);
+            let fetcher = Fetcher::new(&context, &disk, &catalog, &peers, &scratch);
+            let manifests = Manifests::new(&catalog, &peers, &fetcher);
             let surplus = Surplus::new(&disk, &catalog, &peers);
             let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &surplus, &scratch);
             let trees = Trees::new(&disk, &peers, &fetcher, &manifests, &replicator, &scratch);

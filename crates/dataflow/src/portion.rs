@@ -41,9 +41,9 @@ impl Portion {
 }
 
 impl Step {
-    /// The source of which it can take a [`Portion`].
+    /// The source of which it can take a [`Portion`]. Each computes all else anew, which must come out the same.
     pub(crate) fn divisible_source(&self) -> Option<Source> {
-        self.divisible_within(&self.plan).cloned()
+        self.divisible_within(&self.plan).filter(|_| algebra::is_steady(&self.plan)).cloned()
     }
 
     fn divisible_within<'a>(&self, plan: &'a Plan) -> Option<&'a Source> {

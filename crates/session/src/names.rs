@@ -56,6 +56,8 @@ pub(crate) struct Names {
     pub written_out: Vec<Arc<Entry>>,
     /// What its own text names, if views have been written out since.
     pub before_views: Option<Box<Scope>>,
+    /// Whether it is a write whose own text also reads its table.
+    pub reads_its_target: bool,
 }
 
 impl Names {
@@ -113,7 +115,9 @@ impl Names {
             statement,
         };
         let inner = inner.into_iter().map(placed).collect();
-        Ok(Names { scope, mentioned, what_if, inner, written_out, before_views: None })
+        let reads_its_target =
+            matches!(&statement.command, Command::Change(step) if step.relations().contains(&step.target.text));
+        Ok(Names { scope, mentioned, what_if, inner, written_out, reads_its_target, before_views: None })
     }
 
     /// Whether the name is that of a table which one of the captures was made from, and which is not itself read.

@@ -95,14 +95,14 @@ impl<'a> Lineage<'a> {
         }
     }
 
-    /// A grouping puts a row together with the others that have its key, as a join of the table with itself would. That tells
-    /// nothing new only if the result has each such group anyway. An amount with a fraction is taken for no key.
+    /// A grouping puts a row together with the others that have its key, as a join of the table with itself would. So does a
+    /// window's order, if its calls read anything else. That tells nothing new only if the result has each such group anyway.
     fn link_hidden_groups(&mut self, operator: &'a Plan, mut shown: Shown<'_, 'a>) {
         let is_shown = |key: &Column| match &shown {
             Shown::Rows(origins) => self.of([*key]).is_subset(origins),
             Shown::Groups(keys) => keys.contains(key),
         };
-        let mut hidden = vec![];
+        let mut hidden: Vec<Column> = vec![];
         match operator {
             Plan::Aggregate { keys, aggregates, .. } => {
                 let distinct = aggregates.iter().filter(|(_, aggregate)| aggregate.distinct);
@@ -110,14 +110,20 @@ impl<'a> Lineage<'a> {
                 hidden.extend(keys.iter().filter(|key| !is_shown(key)));
                 shown = Shown::Groups(keys.iter().copied().filter(is_shown).collect());
             }
-            Plan::Window { window, .. } => hidden.extend(window.partition.iter().filter(|key| !is_shown(key))),
+            Plan::Window { window, .. } => {
+                let mut order = Vec::from_iter(window.order.iter().map(|key| key.column));
+                if self.of(operator.exprs().into_iter().flat_map(Expr::columns)).is_subset(&self.of(order.clone())) {
+                    order.clear();
+                }
+                hidden.extend(window.partition.iter().chain(&order).filter(|key| !is_shown(key)));
+            }
             Plan::Extend { column, value, .. } => match &mut shown {
                 Shown::Groups(keys) if keys.contains(column) => keys.extend(copied(value)),
                 _ => {}
             },
             _ => {}
         }
-        for origin in self.of(hidden.into_iter().filter(|key: &Column| key.ty.scale() == 0 && !key.ty.is_float())) {
+        for origin in self.of(hidden) {
             self.link(origin, origin, false);
         }
         for (place, input) in operator.inputs().into_iter().enumerate() {

@@ -18,6 +18,7 @@ use store::{Aligned, SegmentId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+use super::scratch::ScratchWrites;
 use super::search::Search;
 use crate::catalog::lease::CatalogClient;
 use crate::context::Context;
@@ -66,6 +67,7 @@ pub(crate) struct Fetcher {
     disk: Arc<dyn Disk>,
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
+    scratch: Arc<ScratchWrites>,
     pub search: Arc<Search>,
     /// For each segment that is being fetched, so that it is fetched once.
     locks: Mutex<BTreeMap<Segment, Weak<tokio::sync::Mutex<()>>>>,
@@ -83,12 +85,14 @@ impl Fetcher {
         disk: &Arc<dyn Disk>,
         catalog: &Arc<CatalogClient>,
         peers: &Arc<Peers>,
+        scratch: &Arc<ScratchWrites>,
     ) -> Arc<Fetcher> {
         Arc::new(Fetcher {
             context: context.clone(),
             disk: disk.clone(),
             catalog: catalog.clone(),
             peers: peers.clone(),
+            scratch: scratch.clone(),
             search: Search::new(catalog, peers),
             locks: Mutex::default(),
             offered: Mutex::default(),
@@ -216,7 +220,7 @@ impl Fetcher {
         download.receiver = Some(self.context.pulse.watch_write(0, self.disk.receive()).await?);
         self.download(&mut download, &hints, deadline).await?;
         let finishing = download.receiver.expect("a download keeps its receiver").finish(segment);
-        self.context.pulse.watch_write(segment.bytes(), finishing).await
+        self.context.pulse.watch_write(segment.bytes(), finishing).await.map(|()| self.scratch.note(&segment))
     }
 
     /// Reads a segment from other nodes without keeping it.

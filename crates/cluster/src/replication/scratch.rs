@@ -27,7 +27,7 @@ const SCRATCH_BIT: u64 = 1 << 63;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// All nodes may be asking the same one, so more than these take longer over a round.
 const NODES_A_ROUND: u32 = 100;
-/// The disk is searched once in so many rounds, for what a restart has left or a reader has fetched.
+/// The disk is searched once in so many rounds, for what a restart or a cancelled reader has left.
 const ROUNDS_A_SEARCH: u64 = 60;
 
 /// A write that is never committed. Its segments can be read until it is dropped.
@@ -101,7 +101,7 @@ impl ScratchWrites {
         self.running.lock().values().flatten().copied().collect()
     }
 
-    /// To be told of each segment that is staged on this disk.
+    /// To be told of each segment that comes to this disk.
     pub fn note(&self, segment: &Segment) {
         if let Some(node) = coordinator(segment) {
             self.here.lock().entry(node).or_default().insert(*segment);

@@ -135,6 +135,23 @@ async fn a_superseded_version_is_repaired_while_it_is_held_though_it_is_yet_to_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_readers_copy_of_a_shuffle_goes_with_the_others() {
+    let world = loaded(7).await;
+    let reader = rack(&world).1;
+    // Twice, since the search of each minute may come just in time for one.
+    for _ in 0..2 {
+        let scratch = reader.scratch.begin().unwrap();
+        let staged = reader.replicator.stage_bytes(scratch.id(), Place::Shard(0), "rows".into()).await.unwrap();
+        for index in 0..7 {
+            node(&world, index).fetcher.read(staged.segment).await.unwrap();
+        }
+        drop(scratch);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(world.copies_of(&staged.segment), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shuffle_is_repaired_while_it_is_read() {
     let world = loaded(7).await;
     let (rack, reader) = rack(&world);

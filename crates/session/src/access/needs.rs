@@ -151,10 +151,8 @@ impl Check<'_> {
             Ok(BoundChange::Joined(change)) => change.reads.is_empty(),
             Err(_) => false,
         };
-        let is_blind = !may_read
-            && !step.is_merge()
-            && !step.relations().contains(&step.target.text)
-            && (step.is_insert() || reads_no_column());
+        let is_blind =
+            !may_read && !step.is_merge() && !self.names.reads_its_target && (step.is_insert() || reads_no_column());
         self.has_unseen_rows |= !may_read && !step.is_insert();
         for privilege in step.privileges() {
             self.write(privilege, &step.target, &step.text, is_blind).await?;

@@ -566,3 +566,36 @@ fn a_value_is_scaled_by_bands_of_a_by_column_without_the_table() {
         &[&asked(tested, ""), &asked("id * factor", ""), &asked("spent * factor", "AND spent > factor")],
     );
 }
+
+#[test]
+fn a_hidden_group_is_not_chosen_by_a_fraction_or_by_a_windows_order() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin.execute("CREATE TABLE t AS SELECT 1::float8 AS f, 1.0 AS d, 1 AS n, 5 AS fee").unwrap();
+    let outcomes = [("f", "FROM t GROUP BY f"), ("d", "FROM t GROUP BY d"), ("n", "OVER (ORDER BY n) FROM t")].map(
+        |(key, rest)| {
+            let capture =
+                format!("CREATE CAPTURE {key} AS SELECT max(sum) FROM (SELECT sum(fee) {rest}) b ALLOW (ALL)");
+            admin.execute(&format!("{capture}; GRANT SELECT ON {key} TO ann")).unwrap();
+            ["INSERT INTO t VALUES (1, 1, 1, 900)", &format!("UPDATE t SET {key} = 2"), "UPDATE t SET fee = fee * 2"]
+                .map(|step| {
+                    ann.run(&format!("WHAT IF ({step}) TABLE {key}")).unwrap().err().map_or(String::new(), |it| it.code)
+                })
+        },
+    );
+    assert_eq!(outcomes, [["42501", "42501", ""]; 3]);
+}
+
+#[test]
+fn a_view_lends_its_table_to_a_write_to_that_table() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin.execute("GRANT SELECT ON northern TO ann; GRANT INSERT, DELETE ON customers TO ann").unwrap();
+    ann.execute("INSERT INTO customers (id) SELECT max(id) + 10 FROM northern").unwrap();
+    assert_denied(
+        &mut ann,
+        &[
+            "INSERT INTO customers (name, region) SELECT c.name, 'north' FROM northern, customers c",
+            "INSERT INTO customers (name) SELECT q.name FROM northern, answer('SELECT name FROM customers') q",
+            "DELETE FROM customers WHERE id IN (SELECT id FROM northern)",
+        ],
+    );
+}
