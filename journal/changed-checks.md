@@ -134,3 +134,4 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | `pools::a_scan_that_has_stood_in_line_leaves_bulk_work_its_part_of_the_second` | It went with the pause that it tested. `scheduler/tests/shares.rs` measures the share instead, or the pauses where other processes take the core. |
 | `kill_loses_queued_audit_lines.py` | It wanted the line in the dead process's pipe, which is full. Its test also takes the log of the next process. |
 | `questions::points_targets_and_questions_in_statements…`, again | It expected an axis over moved columns to be refused. It now expects the captured value. |
+| `whatif-bench refreshes` | Stricter. Two errors were always equal. They must now have the same code, unless both are about data (class 22), where the order of the terms decides. |

@@ -394,3 +394,14 @@ The first three ask for the total, and their captures also allow `DELETE FROM cu
 | The plain query, summed | 480, 833, 757 | 925, 943, 870 | |
 | `WHY NOT` about one customer | 94, 90, 86, 93 | 32, 36, 34, 32 | a twentieth: **an eighth** and a 28th, by medians |
 | `trace()` of one customer | 41, 42, 48, 46 | 20, 21, 21, 18 | a twentieth: **a 17th** and a 45th |
+
+## Where two features meet
+
+CI runs a few seeds of each. `WHATIF_SEEDS=5000..6000` gives the last three others.
+
+| What is held to what | Command |
+|---|---|
+| Refreshes after reloads, moving heavy keys and lakes' commits, to their queries | `whatif-bench reloads --seed S --cases N [--nodes 3]` |
+| Lakes of random names, types and histories, to their writers' own readers | `cargo test --release --workspace --test it random_evolutions` |
+| Each file's bounds after random writes, to its rows' extremes | `cargo test --release --workspace --test it random_writes_store` |
+| Captures made under other time zones, to new ones | `cargo test --release --workspace --test it under_one_edition` |

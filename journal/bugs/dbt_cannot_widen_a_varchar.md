@@ -1,6 +1,6 @@
 # dbt's snapshots and incremental models fail once a source's `varchar` is widened
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the operator's tools, and clients and connectors
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) of the operator's tools, and clients and connectors
 
 **Cause.** The parser takes no `CASCADE` there.
 
-**Fix.** None yet. It would also have to drop the views over the column. Widen the target's column by hand first.
+**Fix.** `CASCADE` drops the views that are sure to read the column, and those that are sure not to go on.
+As on PostgreSQL, dbt misses a dropped view in that run, and makes it again in the next.
 
-**Test.** `bugs/open/refused/dbt_cannot_widen_a_varchar.py` is expected to fail.
+**Test.** `golden/drop_column_cascades.slt`.
 
-**Cost.** None.
+**Cost.** A view whose text does not tell, as with a `*` that does not show the column, is not dropped on a doubt. It gives `2BP01`, and has to be dropped by hand.

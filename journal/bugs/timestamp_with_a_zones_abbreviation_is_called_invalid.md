@@ -1,6 +1,6 @@
 # A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model), in earlier checks
 
@@ -8,10 +8,8 @@ Found by: a tester (a model), in earlier checks
 
 **Cause.** By its behaviour, the reader of times knows offsets and zones' names, but not PostgreSQL's abbreviations.
 
-**Fix.** None yet. Take PostgreSQL's default list of them.
+**Fix.** It has PostgreSQL's default list of them (`exact/src/zone/abbreviations.rs`).
 
-**Way round.** Write an offset, or the zone's name.
+**Test.** `time_zones::an_abbreviation_means_what_it_does_in_postgresql`, for the whole list.
 
-**Test.** `bugs/open/refused/timestamp_with_a_zones_abbreviation_is_called_invalid.py`.
-
-**Cost.** None.
+**Cost.** As in PostgreSQL, `IST` is Israel's time and `CST` is Chicago's.

@@ -16,6 +16,8 @@ enum Command {
     Fuzz(FuzzFlags),
     /// Holds captures that are refreshed through random changes to new ones.
     Refreshes(CampaignFlags),
+    /// The same for large tables that are reloaded, whose heavy keys move, or that lie in lakes.
+    Reloads(CampaignFlags),
     /// Holds the explanations of random missing rows to brute force on PostgreSQL.
     WhyNot(CampaignFlags),
     /// Holds random histories of renames, swaps, drops and reloads to a model.
@@ -267,7 +269,8 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Fuzz(flags) => run_fuzzer(flags),
         Command::WhyNot(flags) => run_why_not(flags),
-        Command::Refreshes(flags) => run_refreshes(flags),
+        Command::Refreshes(flags) => run_refreshes(flags, fuzz::refreshes::Cases::Small),
+        Command::Reloads(flags) => run_refreshes(flags, fuzz::refreshes::Cases::Reloads),
         Command::Histories(flags) => run_histories(flags),
         Command::Tpch(flags) => run_tpch(flags),
         Command::Setup(flags) => set_up(flags),
@@ -304,9 +307,9 @@ fn run_why_not(flags: CampaignFlags) -> Result<()> {
     Ok(())
 }
 
-fn run_refreshes(flags: CampaignFlags) -> Result<()> {
+fn run_refreshes(flags: CampaignFlags, cases: fuzz::refreshes::Cases) -> Result<()> {
     let keep = |seed, script: String| flags.keep(&format!("refresh-{seed}.sql"), &script).map(drop);
-    let tally = fuzz::refreshes::run(&flags.campaign(), keep)?;
+    let tally = fuzz::refreshes::run(&flags.campaign(), cases, keep)?;
     tally.iter().for_each(|(what, count)| println!("{count:8}  {what}"));
     ensure!(!tally.contains_key(fuzz::refreshes::DIFFERENT), "a refreshed capture differs from a new one");
     Ok(())

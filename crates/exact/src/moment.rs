@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, MONTH_NAMES, SECOND};
 use crate::numeric::not_finite;
-use crate::zone::Zone;
+use crate::zone::{Zone, abbreviations};
 use crate::{Code, Error, Result, Type, Value};
 
 const SET_DATESTYLE: &str =
@@ -58,7 +58,9 @@ pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
         }
         _ => {}
     }
-    let is_a_place = |word: &str| word.starts_with(|c: char| c.is_ascii_lowercase()) && word.contains('/');
+    let is_a_place = |word: &str| {
+        word.starts_with(|c: char| c.is_ascii_lowercase()) && (word.contains('/') || abbreviations::is_of_a_place(word))
+    };
     let (moment, place) = match lower.rsplit_once(' ') {
         Some((moment, place)) if is_a_place(place) => (moment.trim_end(), Some(place)),
         _ => (lower.as_str(), None),
@@ -88,6 +90,7 @@ pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
         let error = Error::new(Code::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{text}\""));
         return Err(if DateOrder::matters_to(text) { error.with_hint(SET_DATESTYLE) } else { error });
     };
+    let place = place.map(|word| abbreviations::place(word, date.year).unwrap_or(word));
     let (zone, offset) = (place.map(Zone::named).transpose()?, offset.unwrap_or(0));
     if offset.abs() >= 16 * HOUR {
         return Err(Error::new(Code::new(b"22009"), format!("time zone displacement out of range: \"{text}\"")));
@@ -147,7 +150,9 @@ impl<'a> Scanner<'a> {
 
     fn eat_word(&mut self, word: &str) -> bool {
         self.run(|c| c == ' ');
-        self.eat(word)
+        // `amt` is a zone, and no morning.
+        let starts_a_zone = || abbreviations::offset(Scanner(self.0).run(|c| c.is_ascii_lowercase())).is_some();
+        self.0.starts_with(word) && !starts_a_zone() && self.eat(word)
     }
 
     /// A number, and how many digits it has.
@@ -212,7 +217,7 @@ impl<'a> Scanner<'a> {
     }
 
     fn time_of_day(mut self) -> Option<Written> {
-        let (time, offset) = (self.clock()?, Some(self.offset()?));
+        let (time, offset) = (self.clock()?, Some(self.zone()?));
         self.0.is_empty().then(|| Written { date: Some(Civil::new(1970, 1, 1)), is_in_doubt: false, time, offset })
     }
 
@@ -226,7 +231,7 @@ impl<'a> Scanner<'a> {
         let time = if has_time { self.clock()? } else { Some(0) };
         let early_era = self.eat_word("bc");
         let left = self.0.trim_start().len();
-        let offset = Some(self.offset()?).filter(|_| self.0.len() < left);
+        let offset = Some(self.zone()?).filter(|_| self.0.len() < left);
         let before_christ = early_era || self.eat_word("bc");
         self.eat_word("ad");
         let year = match year {
@@ -235,6 +240,15 @@ impl<'a> Scanner<'a> {
         };
         let date = (year != 0).then(|| Civil::new(if before_christ { 1 - year } else { year }, month, day));
         self.0.is_empty().then_some(Written { date, is_in_doubt, time, offset })
+    }
+
+    /// An offset, or an abbreviation that stands for one.
+    fn zone(&mut self) -> Option<i64> {
+        let mut ahead = Scanner(self.0.trim_start_matches(' '));
+        let word = Some(ahead.run(|c| c.is_ascii_lowercase())).filter(|word| !["utc", "gmt"].contains(word));
+        let Some(offset) = word.and_then(abbreviations::offset) else { return self.offset() };
+        *self = ahead;
+        Some(offset)
     }
 
     fn offset(&mut self) -> Option<i64> {

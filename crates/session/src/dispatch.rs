@@ -7,7 +7,7 @@ use capture::grain::Grain;
 use capture::{ask, build, explore, scenarios, why_not};
 use exact::{Code, Error, Result};
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use language::{Binder, Command, Coordinate, CopyTo, Dates, Field, Recipient, Statement, WhatIf};
 use load::{Copying, Loader, backup};
 use statement::{Call, ResultShape, Rows, Scope};
@@ -253,7 +253,25 @@ async fn run_resolved(
         return Ok(Outcome::Rows(if is_held { rows.at_hand(&call.dataflow).boxed().await? } else { rows }));
     }
     let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
-    carry_out(call, loader, resolver, &scope, &what_if, resolved, recipient).await
+    match carry_out(call, loader, resolver, &scope, &what_if, resolved, recipient).await? {
+        Outcome::Rows(rows) if call.is_held => keeping_own_files(call, &scope, rows).boxed().await.map(Outcome::Rows),
+        outcome => Ok(outcome),
+    }
+}
+
+/// The same rows, which can still be read after the commit of a transaction that has written to their tables.
+async fn keeping_own_files(call: &Call, scope: &Scope, rows: Rows) -> Result<Rows> {
+    let own = scope.stored.values().filter(|found| found.snapshot.is_none());
+    let names = Vec::from_iter(own.map(|found| found.entry.table.name.clone()));
+    if names.is_empty() {
+        return Ok(rows);
+    }
+    let hold = call.transaction.hold(names).await?;
+    let with_hold = move |batch| {
+        let _kept = &hold;
+        batch
+    };
+    Ok(Rows { batches: rows.batches.map(with_hold).boxed(), ..rows })
 }
 
 async fn tell_of_different_ages(call: &Call, resolver: Resolver<'_>, names: &Names) {

@@ -86,6 +86,8 @@ impl Transaction {
             self.temporary.put_in_doubt();
         }
         let written = written?;
+        // The commit stands. A cursor that loses its files gets an error of its own.
+        _ = Box::pin(self.complete_holds()).await;
         if written.is_empty() && !temporary.is_empty() {
             statement.pass_point_of_no_return()?;
         }

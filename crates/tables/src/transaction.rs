@@ -40,6 +40,7 @@ pub struct Transaction {
     pub(crate) state: Mutex<State>,
     pub(crate) read: Arc<Mutex<Reads>>,
     pub(crate) lakes: Arc<Mutex<crate::external::LakesSeen>>,
+    pub(crate) holds: Arc<Mutex<Vec<std::sync::Weak<crate::holds::Hold>>>>,
     /// See [`Transaction::names_at_stake`].
     pub(crate) at_stake: Mutex<Vec<String>>,
     /// The rights on which its commit depends.
@@ -89,6 +90,7 @@ impl Transaction {
             state: Mutex::default(),
             read: Arc::default(),
             lakes: Arc::default(),
+            holds: Arc::default(),
             at_stake: Mutex::default(),
             needs: Default::default(),
             named: Mutex::default(),
@@ -112,6 +114,7 @@ impl Transaction {
             state,
             read: self.read.clone(),
             lakes: self.lakes.clone(),
+            holds: self.holds.clone(),
             ..new
         })
     }

@@ -3,11 +3,33 @@
 use std::sync::Arc;
 
 use exact::Result;
-use language::Mention;
+use language::{Mention, columns_written};
 
 use crate::entry::Entry;
 use crate::records::{Id, View};
 use crate::transaction::Transaction;
+
+impl Entry {
+    /// Whether a view needs the column with this id. Absent if its text does not tell, as where a `*` may take it unseen.
+    pub fn reads_column(&self, id: Id) -> Result<Option<bool>> {
+        let Some(view) = self.view() else { return Ok(None) };
+        let (mentions, bindings) = (Mention::all_within(&view.query)?, || view.inputs.iter().chain(&view.asked));
+        let mut answer = Some(false);
+        for binding in bindings() {
+            let Some(place) = binding.columns.iter().position(|column| column.id == id) else { continue };
+            let name = &binding.columns[place].name;
+            let is_written = columns_written(&view.query, &mentions, &binding.name, &|_, _| false).contains(name);
+            let is_taken = mentions.iter().any(|it| it.name == binding.name && place < it.columns_taken);
+            let is_shown = is_taken && self.table.columns.iter().any(|column| column.name == *name);
+            let has_namesake = bindings().flat_map(|it| &it.columns).any(|it| it.name == *name && it.id != id);
+            if (is_written || is_shown) && !has_namesake {
+                return Ok(Some(true));
+            }
+            answer = answer.filter(|_| !is_written && !is_taken);
+        }
+        Ok(answer)
+    }
+}
 
 impl Transaction {
     /// A view of this query, over the entries that its names stand for now.

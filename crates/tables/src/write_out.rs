@@ -216,20 +216,11 @@ impl Writer<'_> {
             let now = entry.column_ids().find(|now| if goes_by_id { now.1 == *id } else { now.0 == name });
             match now {
                 Some((now, _)) => columns.push((now, name.as_str())),
-                None if entry.external().is_some() && self.does_without(name, binding, holder) => {}
+                None if goes_by_id && holder.reads_column(*id)? == Some(false) => {}
                 None => return Err(Mismatch::Gone.of_column(name, &binding.name, holder)),
             }
         }
         Ok(with_columns(columns, &item))
-    }
-
-    /// Whether a view is sure to mean the same without a column. It holds on to all those of its inputs, but cannot keep a
-    /// lake from dropping one.
-    fn does_without(&self, column: &str, binding: &Binding, holder: &Entry) -> bool {
-        let Some(view) = holder.view() else { return false };
-        let columns = binding.columns.iter().map(|it| (it.name.as_str(), it.id));
-        let needed = Binding::new(&binding.name, binding.id, columns, &view.query, &self.mentions, &|_, _| false);
-        needed.columns.iter().any(|it| it.name == column && !it.is_used)
     }
 
     /// What to write in `FROM` for an entry as it is.

@@ -7,6 +7,7 @@ mod judge;
 pub(crate) mod plans;
 mod reference;
 pub mod refreshes;
+mod reloads;
 mod renames;
 mod script;
 mod shrink;

@@ -4,13 +4,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::case::{Case, Request, Shapes};
+use super::reloads;
 use crate::random::Random;
-use crate::{Campaign, Connection, Outcome, Service};
+use crate::{Answer, Campaign, Connection, Outcome, Service};
 
 const CHANGES_A_CASE: usize = 30;
 /// Changes use rows up, so this often a table gets some of its first ones again.
@@ -18,16 +19,39 @@ const RELOAD_PERCENT: u32 = 25;
 const SHRINKING: [u32; 5] = [100, 500, 2000, 20_000, 100_000_000];
 pub const DIFFERENT: &str = "DIFFERENT";
 
+/// Which histories are drawn.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cases {
+    /// The fuzzer's queries and changes, over a few rows.
+    Small,
+    /// Reloads, heavy keys and lakes.
+    Reloads,
+}
+
 /// How often each thing happened. `found` is given a script for each difference.
-pub fn run(campaign: &Campaign, found: impl Fn(u64, String) -> Result<()> + Sync) -> Result<BTreeMap<String, u64>> {
+pub fn run(
+    campaign: &Campaign,
+    cases: Cases,
+    found: impl Fn(u64, String) -> Result<()> + Sync,
+) -> Result<BTreeMap<String, u64>> {
     let tally = Mutex::new(BTreeMap::new());
     campaign.deal(|seeds| {
-        let service = Service::start(&campaign.binary, campaign.nodes)?;
+        let mut service = Service::start(&campaign.binary, campaign.nodes)?;
+        let lakes = tempfile::tempdir()?;
+        if cases == Cases::Reloads {
+            let path = lakes.path().to_string_lossy();
+            let flags = ["--import-folder", &path, "--export-folder", &path];
+            (0..campaign.nodes).try_for_each(|node| service.restart_with_flags(node, &flags))?;
+        }
         for seed in seeds {
             let mut history = History { client: service.connect(seed as usize % campaign.nodes)?, sent: vec![] };
             let case = Case::of(Shapes { wide: seed % 3 == 1, bills: seed % 3 == 2, ..Shapes::default() }, seed);
             let mut count = |what: &str| *tally.lock().entry(what.to_owned()).or_default() += 1;
-            if let Some(difference) = history.run(&case, seed, &mut count).with_context(|| format!("seed {seed}"))? {
+            let difference = match cases {
+                Cases::Small => history.run(&case, seed, &mut count),
+                Cases::Reloads => reloads::run(&mut history, seed, lakes.path(), &mut count),
+            };
+            if let Some(difference) = difference.with_context(|| format!("seed {seed}"))? {
                 count(DIFFERENT);
                 found(seed, format!("/* {difference} */\n{};\n", history.sent.join(";\n")))?;
             }
@@ -38,16 +62,21 @@ pub fn run(campaign: &Campaign, found: impl Fn(u64, String) -> Result<()> + Sync
     Ok(tally.into_inner())
 }
 
-struct History {
+pub(super) struct History {
     client: Connection,
-    sent: Vec<String>,
+    pub sent: Vec<String>,
 }
 
 impl History {
-    fn send(&mut self, sql: String) -> Result<Outcome> {
+    pub fn send(&mut self, sql: String) -> Result<Outcome> {
         self.client.notices.clear();
         self.sent.push(sql);
         self.client.run(&self.sent[self.sent.len() - 1])
+    }
+
+    /// For a statement that has to succeed.
+    pub fn execute(&mut self, sql: String) -> Result<Answer> {
+        self.send(sql.clone())?.map_err(|failure| anyhow!("{sql}: {failure}"))
     }
 
     /// The first difference, if there is one.
@@ -91,8 +120,9 @@ impl History {
                     (Ok(got), Ok(expected)) => {
                         return Ok(Some(format!("other rows for request {nth}\n{got}\n{expected}")));
                     }
-                    // Which of two errors comes first depends on the order of the terms.
-                    (Err(got), Err(_)) if !got.is_a_fault() => {}
+                    // Which of two errors about data comes first depends on the order of the terms.
+                    (Err(got), Err(expected)) if [got.class(), expected.class()] == ["22"; 2] => {}
+                    (Err(got), Err(expected)) if got.code == expected.code && !got.is_a_fault() => {}
                     (got, expected) => {
                         return Ok(Some(format!("request {nth}: {:?}, not {:?}", got.err(), expected.err())));
                     }
@@ -103,7 +133,7 @@ impl History {
     }
 
     /// What the last refresh told of itself, without names and numbers.
-    fn way(&self) -> String {
+    pub fn way(&self) -> String {
         match self.client.notices.iter().find_map(|notice| notice.strip_prefix("refreshing ")) {
             Some(how) if how.contains(" 0 patched") => "incrementally, but only by recomputing".into(),
             Some(how) if how.contains("patched") => "incrementally".into(),

@@ -5,6 +5,7 @@
 //! edition and goes on under another says which rules it took, zone by zone (`rules`). That is a stage on its way to
 //! another node, or a capture. So a new edition disturbs only what reads a zone that has changed.
 
+pub(crate) mod abbreviations;
 mod database;
 mod rules;
 

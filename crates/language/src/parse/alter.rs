@@ -48,8 +48,8 @@ impl Reader<'_> {
         let column = self.name()?;
         Ok(vec![match verb {
             "drop" => {
-                self.word("restrict");
-                Alteration::DropColumn { column, if_exists }
+                let cascade = self.one_of(&["restrict", "cascade"]) == Some("cascade");
+                Alteration::DropColumn { column, if_exists, cascade }
             }
             "rename" => {
                 self.expect_word("to")?;

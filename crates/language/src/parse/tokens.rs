@@ -205,6 +205,7 @@ fn give_bare_selects_a_row(tokens: &mut Vec<TokenWithSpan>) {
         let starts_query = || {
             matches!(before, Token::EOF | Token::SemiColon | Token::LParen)
                 || ["union", "intersect", "except", "all", "distinct"].iter().any(|word| is_word(before, word))
+                || (*before != Token::Period && !is_within_a_select(&tokens[..word_at]))
         };
         is_word(token(word_at), "select")
             && starts_query()
@@ -223,6 +224,21 @@ fn give_bare_selects_a_row(tokens: &mut Vec<TokenWithSpan>) {
             tokens.extend(row.into_iter().map(|part| TokenWithSpan::new(part.token, span)));
         }
     }
+}
+
+/// Whether these tokens end after a `SELECT` of the same statement and the same parentheses.
+fn is_within_a_select(tokens: &[TokenWithSpan]) -> bool {
+    let mut depth = 0;
+    for TokenWithSpan { token, .. } in tokens.iter().rev() {
+        match token {
+            Token::LParen | Token::SemiColon if depth == 0 => return false,
+            Token::LParen => depth -= 1,
+            Token::RParen => depth += 1,
+            _ if depth == 0 && is_word(token, "select") => return true,
+            _ => {}
+        }
+    }
+    false
 }
 
 /// Turns `FROM (WHAT IF … SWEEP …)` and the like, which `sqlparser` cannot read, into `FROM answer('WHAT IF …')`.

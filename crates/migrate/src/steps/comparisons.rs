@@ -26,7 +26,7 @@ pub(super) fn refuse_by_place(entry: &mut Entry, _: &Old) -> Result<()> {
 }
 
 fn picks_by_place(query: &str) -> bool {
-    let mut tokens = raw_tokens(query).unwrap_or_default();
+    let mut tokens = raw_tokens(&query.to_ascii_lowercase()).unwrap_or_default();
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let starts_a_query =
         |token: &Token| *token == Token::LParen || ["select", "table", "with"].iter().any(|word| is_word(token, word));

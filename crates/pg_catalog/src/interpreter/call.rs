@@ -151,13 +151,22 @@ impl Compiler {
                 }))
             }
             ("current_setting", [_] | [_, _]) => {
-                Ok(Scalar::strict(PgType::named("text"), typed(&["text", "bool"])?, move |values| {
+                let inputs = typed(&["text", "bool"])?;
+                let read = move |values: &[Value]| {
+                    if values.iter().any(Value::is_null) {
+                        return Ok(Value::Null);
+                    }
                     let may_lack = values.get(1) == Some(&Value::Bool(true));
                     given
                         .setting(as_str(&values[0]))
                         .map(text)
                         .or_else(|error| if may_lack { Ok(Value::Null) } else { Err(error) })
-                }))
+                };
+                // After a `set_config` it must not be computed ahead of that.
+                Ok(match self.effects.get() {
+                    0 => Scalar::computed(PgType::named("text"), inputs, read),
+                    _ => self.effect("text", inputs, read),
+                })
             }
             ("set_config", [_, _, _]) => Ok(self.effect("text", typed(&["text", "text", "bool"])?, move |values| {
                 if values[0].is_null() {

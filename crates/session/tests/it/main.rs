@@ -1,5 +1,6 @@
 //! The engine of a lone node, driven through sessions.
 
+mod bounds;
 mod changes;
 mod contention;
 mod copy_files;

@@ -3,6 +3,8 @@
 use bench::{Connection, Login, Service};
 
 use crate::WHATIF;
+use crate::bounds::is_on_disk;
+use crate::governing::eventually;
 use crate::protocol::{ALL_OF_T, assert_as_postgres, open, run};
 use crate::raw::*;
 
@@ -131,4 +133,22 @@ fn the_rows_of_a_run_of_inserts_are_seen_and_undone_like_any_others() {
         (&[insert(6), insert(7), open("p", ALL_OF_T), insert(8), insert(9), execute("p", 0), insert(10), sync()], b'Z'),
         (&[query(ALL_OF_T)], b'Z'),
     ]);
+}
+
+#[test]
+fn a_held_cursor_keeps_the_files_that_its_own_transaction_wrote() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut client = service.connect(0).unwrap();
+    let [held, witness] = [7738194026550913, 4929173655018264];
+    let fill = |table, number| format!("CREATE TABLE {table} AS SELECT {number} AS n FROM generate_series(1, 9)");
+    let (t, u) = (fill("t", held), fill("u", witness));
+    client
+        .execute(&format!(
+            "BEGIN; {t}; {u}; DECLARE c CURSOR WITH HOLD FOR TABLE t; COMMIT; TRUNCATE t; COMMIT; TRUNCATE u"
+        ))
+        .unwrap();
+    eventually("what no cursor reads is collected", || !is_on_disk(&service, witness));
+    assert!(is_on_disk(&service, held));
+    client.execute("CLOSE c").unwrap();
+    eventually("the cursor has let go", || !is_on_disk(&service, held));
 }

@@ -60,6 +60,11 @@ fn columns_are_found_and_typed_as_their_writers_meant() {
 }
 
 #[test]
+fn random_evolutions_read_as_they_do_to_their_writers() {
+    run(1, &["test_evolutions"]);
+}
+
+#[test]
 fn a_table_and_its_pin_are_restored_into_other_shards_and_outlive_a_node() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().to_str().unwrap();

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use bench::fuzz::refreshes::Cases;
 use bench::{Connection, Service};
 use serde_json::json;
 
@@ -362,8 +363,18 @@ fn groups_over_a_union_with_a_folded_branch_are_refreshed() -> Result<()> {
 #[test]
 fn random_refreshes_equal_new_captures() -> Result<()> {
     let campaign = bench::Campaign { binary: WHATIF.into(), nodes: 1, threads: 3, seeds: 0..36 };
-    let tally = bench::fuzz::refreshes::run(&campaign, |seed, script| anyhow::bail!("seed {seed}:\n{script}"))?;
+    let tally =
+        bench::fuzz::refreshes::run(&campaign, Cases::Small, |seed, script| anyhow::bail!("seed {seed}:\n{script}"))?;
     assert!(tally["incrementally"] > 200, "{tally:?}");
+    Ok(())
+}
+
+#[test]
+fn random_reloads_are_followed() -> Result<()> {
+    let campaign = bench::Campaign { binary: WHATIF.into(), nodes: 1, threads: 3, seeds: 0..6 };
+    let tally =
+        bench::fuzz::refreshes::run(&campaign, Cases::Reloads, |seed, script| anyhow::bail!("seed {seed}:\n{script}"))?;
+    assert!(tally.contains_key("incrementally"), "{tally:?}");
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
+use bench::random::Random;
 use bench::{Connection, Service};
 use tempfile::TempDir;
 
@@ -166,5 +167,91 @@ fn a_whole_definition_and_a_whole_statement_go_by_one_edition() -> Result<()> {
     client.execute("REFRESH CAPTURE scoped")?;
     assert!(client.notices.iter().any(|notice| notice.contains("its terms were in doubt")), "{:?}", client.notices);
     assert_eq!(scalar(&mut client, "TABLE scoped"), "199");
+    Ok(())
+}
+
+#[test]
+fn an_abbreviation_means_what_it_does_in_postgresql() -> Result<()> {
+    let (service, oracle) = (Service::start(WHATIF, 1)?, oracle::Oracle::start()?);
+    let mut servers = [service.connect(0)?, Connection::to_oracle(&oracle)?];
+    let all = scalar(&mut servers[1], "SELECT string_agg(format('(%L)', abbrev), ', ') FROM pg_timezone_abbrevs");
+    for time in ["2026-01-31 22:00:00", "2026-07-01 10:00 PM", "2012-07-01 12:00", "2005-07-01 12:00", "2026-03-01"] {
+        let query =
+            format!("SELECT a, ('{time} ' || a)::timestamptz, ('{time} ' || a)::timestamp FROM (VALUES {all}) v (a)");
+        let (ours, theirs) = (servers[0].execute(&query)?.rows, servers[1].execute(&query)?.rows);
+        assert_eq!(theirs.iter().find(|row| !ours.contains(row)), None);
+    }
+    Ok(())
+}
+
+/// A random capture with zones here and there, and what to ask of it. `@` stands for its name, and `#` for its table's.
+fn case_with_zones(random: &mut Random) -> (String, Vec<String>) {
+    let hour = |random: &mut Random| {
+        let zone = random.pick(&["'Europe/Paris'", "'Europe/Berlin'", "place"]);
+        let zoned = format!("extract(hour FROM at AT TIME ZONE {zone})");
+        let parsed = "extract(hour FROM ('2026-01-10 ' || id % 24 || ':00 ' || place)::timestamptz)";
+        random.pick(&[&zoned, &zoned, parsed, "(id % 24)", "(id % 24)", "(id % 24)"]).to_string()
+    };
+    let [key, factor, test, scope, picked] = [(); 5].map(|()| hour(random));
+    let since =
+        random.pick(&["'2026-01-10 12:00 Europe/Paris'", "'2026-01-10 12:00 Europe/Berlin'", "'2026-01-10 02:00Z'"]);
+    let total = random.pick(&["sum", "max", "avg"]);
+    let create = format!(
+        "CREATE CAPTURE @ AS SELECT {key} < 12 AS early, {total}(fee * {factor}) AS total FROM # WHERE {test} < 20 AND at > $since GROUP BY 1
+         ALLOW (UPDATE # SET fee; DELETE FROM # WHERE {scope} < 9; SET $since timestamptz DEFAULT {since})"
+    );
+    let scenarios = [
+        "UPDATE # SET fee = fee * 2".to_owned(),
+        format!("UPDATE # SET fee = 0 WHERE {picked} > 15"),
+        format!("DELETE FROM # WHERE {scope} < 9"),
+        "DELETE FROM # WHERE id % 24 = 3".into(),
+        "SET $since = '2026-01-11 00:00Z'; SET $since = DEFAULT".into(),
+        "UPDATE # SET at = at + interval '1 hour'".into(),
+    ];
+    let asked = scenarios.iter().flat_map(|it| ["", "COMPARE"].map(|how| format!("WHAT IF ({it}) {how} TABLE @")));
+    (create, asked.chain(["TABLE @".into()]).collect())
+}
+
+#[test]
+fn random_captures_answer_as_new_ones_do_under_one_edition() -> Result<()> {
+    const ACCEPT: &str = "ALTER CAPTURE @ ACCEPT";
+    const SEQUELS: [&str; 5] = [
+        "SELECT 1",
+        ACCEPT,
+        ACCEPT,
+        "ALTER CAPTURE @ ALLOW (INSERT INTO #)",
+        "DELETE FROM # WHERE id = 30; REFRESH CAPTURE @",
+    ];
+    const TABLE: &str =
+        "CREATE TABLE # AS SELECT id, id % 7 AS fee, TIMESTAMPTZ '2026-01-10 00:00Z' + id * interval '1 hour' AS at,
+        CASE id % 5 WHEN 0 THEN 'Europe/Berlin' ELSE 'Europe/Paris' END AS place FROM generate_series(1, 200) id";
+    let edition = later_edition()?;
+    let named =
+        |sql: &str, capture, seed| sql.replace('@', &format!("{capture}{seed}")).replace('#', &format!("t{seed}"));
+    for seeds in Vec::from_iter(oracle::seeds(0..16)).chunks(16) {
+        let (mut service, mut cases) = (Service::start(WHATIF, 1)?, vec![]);
+        let mut client = connect(&service, 0);
+        for &seed in seeds {
+            let mut random = Random::new(seed);
+            let (create, questions) = case_with_zones(&mut random);
+            client.execute(&named(&format!("{TABLE}; {create}"), "old", seed))?;
+            let before: Result<Vec<_>> = questions.iter().map(|sql| client.execute(&named(sql, "old", seed))).collect();
+            cases.push((seed, create, questions, before?, *random.pick(&SEQUELS)));
+        }
+        service.restart_with_flags(0, &["--time-zones", edition.path().to_str().unwrap()])?;
+        let mut client = connect(&service, 0);
+        for (seed, create, questions, before, sequel) in cases {
+            client.execute(&named(sequel, "old", seed))?;
+            client.execute(&named(&create, "new", seed))?;
+            for (sql, before) in questions.iter().zip(before) {
+                let (got, now) = (client.run(&named(sql, "old", seed))?, client.execute(&named(sql, "new", seed))?);
+                let is_right = match &got {
+                    Ok(got) => got.equals(&now, false) || (sequel == ACCEPT && got.equals(&before, false)),
+                    Err(failure) => sequel == ACCEPT && failure.code == "WI001",
+                };
+                assert!(is_right, "seed {seed}: {create}; {sequel}; {sql}\n{got:?}\nbefore: {before}\nnow: {now}");
+            }
+        }
+    }
     Ok(())
 }
