@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 806 are mended, and 54 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 809 are mended, and 52 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -38,16 +38,14 @@ Each has a page: how it showed, its cause, its fix and its test. 806 are mended,
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
-| [dbt's snapshots and incremental models fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) | refused |
 | [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | refused |
 | [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | refused |
-| [More rare requests fail where PostgreSQL answers](more_small_differences_from_postgresql.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
+| [A statement's question is refused if two captures have different versions of its table](question_is_refused_beside_captures_of_two_versions.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
-| [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [The workbench cannot upload a file with 400 long headings](workbench_refuses_a_file_of_many_long_headings.md) | refused |
@@ -767,6 +765,7 @@ Each has a page: how it showed, its cause, its fix and its test. 806 are mended,
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
 | [Sweeps in `FROM` that each fit alone got `53200`](crowded_statement_in_from_is_refused.md) | Its finished points are computed again. A sweep that has sent rows to its client can still be refused. |
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
+| [dbt's snapshots and incremental models fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) | A view whose text does not tell, as with a `*` that does not show the column, is not dropped on a doubt. It gives `2BP01`, and has to be dropped by hand. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | One more listing before an error. |
@@ -802,6 +801,7 @@ Each has a page: how it showed, its cause, its fix and its test. 806 are mended,
 | [A condition failed on rows that a materialised query had left out, if another `WITH` query used it](materialized_query_inside_another_is_no_fence.md) | That of a fence, in those places. A stored capture that says `MATERIALIZED` and now gets a fence is bound to another plan, so it is rerun until it is refreshed: see `unfenced_capture_is_refused`. |
 | [After `RIGHT JOIN … USING` of a `character`, a query grouped by the right side could not show the merged column](merged_character_is_not_its_right_side.md) |  |
 | [A folder table with `month=10`, 11 and 12 can no longer be read once `month=01` arrives](month_01_breaks_a_folder_table.md) | While the guess differs from the table's type, each statement passes once over the list of files. |
+| [A `SELECT` with neither columns nor `FROM` was refused in some places](more_small_differences_from_postgresql.md) |  |
 | [A named scenario that read a view was accepted, and failed at every use](named_scenario_cannot_read_a_view.md) |  |
 | [The reference says that anyone can use a named scenario, but it takes a grant](named_scenario_is_not_for_anyone.md) |  |
 | [No capture could be made while `pg_temp` was first in the search path](no_capture_while_pg_temp_is_first.md) |  |
@@ -868,6 +868,7 @@ Each has a page: how it showed, its cause, its fix and its test. 806 are mended,
 | [Three windows over a small table with text were refused for memory](three_windows_over_text_run_out_of_memory.md) | Text that is a small part of its buffers is copied once more before a sort. |
 | [`statement_timeout` counted the client's time between two fetches](timeout_runs_while_a_portal_rests.md) |  |
 | [`unreachable_timeout` was ignored if it was set in the course of a transaction](timeout_set_in_a_transaction_is_ignored.md) |  |
+| [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | As in PostgreSQL, `IST` is Israel's time and `CST` is Chicago's. |
 | [A capture that an older version made without a fence was refused once its tables were gone](unfenced_capture_is_refused.md) | While its tables are there, its scenarios are rerun until it is refreshed. From its terms, a scenario may fail on a row that the join drops, as it did before. |
 | [A capture of version 0.2 with an IN behind a guard was refused once its tables were gone](unguarded_capture_of_0_2_is_refused.md) | From its terms, a scenario may fail on a row that the guard turns away, as it did in 0.2. |
 | [A constant failed in a filtered aggregate that PostgreSQL drops](unneeded_aggregate_fails_on_a_constant.md) | Each aggregate's argument is folded once more while it is bound. |

@@ -8,8 +8,8 @@ Found by: not recorded
 
 **Cause.** That of `materialized_query_inside_another_is_no_fence`.
 
-**Fix.** That fix is applied to a capture only if `MATERIALIZED` is written, which is the way round. For the others it was not tried: any arithmetic in a condition can fail, so common captures that work today would be bound to another plan,
-have their terms in doubt, and fold no terms through the fence. The outcome is an error, and never other rows.
+**Fix.** That fix is applied to a capture only if `MATERIALIZED` is written, which is the way round. Any arithmetic in a condition can fail, so common captures that work today would get the fence too.
+Written by hand under `seconds * 2 > 60`, it took a capture of 100,000 calls from 31 terms to 100,021. The outcome without it is an error, and never other rows.
 
 **Test.** `bugs/open/refused/captured_query_used_twice_lacks_a_fence.py`.
 

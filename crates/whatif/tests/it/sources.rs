@@ -17,13 +17,13 @@ fn random_call(rng: &mut StdRng) -> (String, String) {
         &[
             ("sum(v)", "array_agg(id)"),
             ("avg(v)", "array_agg(id)"),
-            ("count(*)", "array_agg(id)"),
+            ("count(v)", "array_agg(id)"),
             ("lag(v)", "lag(id)"),
             ("lead(v, k, 0)", "lead(id, k)"),
             ("first_value(v)", "first_value(id)"),
             ("last_value(v)", "last_value(id)"),
             ("nth_value(v, 2)", "nth_value(id, 2)"),
-            ("rank()", "lag(id, 0)"),
+            ("v + rank()", "lag(id, 0)"),
         ],
     );
     let folds = ids.starts_with("array_agg");
