@@ -20,4 +20,6 @@ TCP turns a loss into a delay. At 30% most heartbeats still come within a lease,
 Only the node can waive it, which one that limps already does. So lossy links are one more way to limp (`control/links.rs`).
 
 A share of late calls in a window would take a cut that has just healed for a loss. So only answers count, one call at a time: a cut gives one late answer.
+At first a node judged by its own links alone. The promise check then slowed the whole network (`two_holders_fall_silent_again_and_again`, seed 2): all seven nodes
+waived their leases and passed the lead round, and a `COPY` had no reply for a minute. So a late answer now counts only from a neighbour whose other links are sound.
 The kernel's count of packets sent again would tell a loss from a full queue, but the sockets belong to the HTTP library. That was not tried.

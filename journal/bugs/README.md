@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 809 are mended, and 52 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 810 are mended, and 52 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -614,6 +614,7 @@ Each has a page: how it showed, its cause, its fix and its test. 809 are mended,
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
 | [A reader's copy of a shuffle's file stays for up to a minute](readers_copy_of_a_shuffle_stays_a_minute.md) |  |
+| [A recovery keeps purged rows on the disks, if a transaction still held them when the power failed](recovery_keeps_the_rows_of_an_earlier_purge.md) |  |
 | [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
 | [A capture that is made beside a `PURGE` and a reload has the erased rows](reload_lets_a_capture_bring_back_purged_rows.md) | After a plain `DROP TABLE` such a statement gets `42P01`, where it used to commit a capture without its table. |
 | [`RESET ALL` undoes `SET ROLE`, so a pool's connection gets its login's rights back](reset_all_gives_up_the_role.md) |  |
@@ -736,7 +737,7 @@ Each has a page: how it showed, its cause, its fix and its test. 809 are mended,
 | [No cluster with credentials could start on etcd 3.7](voters_use_a_flag_that_etcd_3_7_lacks.md) | One more run of `etcd --version` when a voter starts. |
 | [A purge that waits for room stops the schedules of the captures that it has already refreshed](waiting_purge_stops_other_captures_schedules.md) |  |
 | [Two seeds that were lost never get back into the cluster on empty disks](wiped_seeds_never_rejoin.md) |  |
-| [While a zone drops 30% of its packets, a write takes about 10 s](writes_crawl_beside_a_lossy_zone.md) | Each node makes 13 small calls a second. Links that are saturated for long can pass for lossy. |
+| [While a zone drops 30% of its packets, a write takes about 10 s](writes_crawl_beside_a_lossy_zone.md) | Each node makes 13 small calls a second. A node whose links alone are saturated for long can pass for lossy. |
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) |  |
 
 ## Mended: refused wrongly

@@ -11,6 +11,6 @@ Found by: a tester (a model) of overload
 **Fix.** A node whose links keep losing packets steps aside as one that limps does, and a whole zone of three may do so ([who can do the job](../who-can-do-the-job.md)). No lease is skipped: the node waives its own.
 The script then counted 71 commits, and 73 beside dead links. The first came after 18 s.
 
-**Test.** `a_node_blames_itself_only…` in `control/links.rs`, `a_whole_zone_may_step_aside…` in `placement/zones.rs`, and `bugs/timed/writes_crawl_beside_a_lossy_zone.py`.
+**Test.** `a_node_with_lossy_links_steps_aside…` in `simulation/stepping_aside.rs`, `a_whole_zone_may_step_aside…` in `placement/zones.rs`, and `bugs/timed/writes_crawl_beside_a_lossy_zone.py`.
 
-**Cost.** Each node makes 13 small calls a second. Links that are saturated for long can pass for lossy.
+**Cost.** Each node makes 13 small calls a second. A node whose links alone are saturated for long can pass for lossy.

@@ -158,7 +158,7 @@ impl Machine {
             Some(refusal) = strangers => return Err(refusal),
         }
         if config.peering.is_some() {
-            node.context.spawn(watch_for_limping(node.catalog.clone(), node.peers.clone()));
+            node.context.spawn(watch_for_limping(node.catalog.clone(), node.peers.clone(), node.links.clone()));
         }
         let _ = timeout(FIRST_PASS_WAIT, node.repair.begun.cancelled()).await;
         match node.catalog.view().map.node_count() {

@@ -24,6 +24,7 @@ use crate::commit::committer::Committer;
 use crate::context::{Context, Settings};
 use crate::control::controller::stand_for_controller;
 use crate::control::health::Monitor;
+use crate::control::links::Links;
 use crate::control::lookout::Lookout;
 use crate::control::retirement;
 use crate::control::watchdog::Watchdog;
@@ -53,6 +54,7 @@ pub(crate) struct Node {
     pub catalog: Arc<CatalogClient>,
     pub senders: Arc<Senders>,
     pub peers: Arc<Peers>,
+    pub links: Arc<Links>,
     pub fetcher: Arc<Fetcher>,
     pub manifests: Arc<Manifests>,
     pub scratch: Arc<ScratchWrites>,
@@ -104,6 +106,7 @@ impl Node {
                 catalog,
                 senders,
                 peers,
+                links: Arc::default(),
                 fetcher,
                 manifests,
                 scratch,
@@ -177,6 +180,8 @@ impl Node {
                 self.context.pulse.beat().await;
                 Reply::Done
             }
+            Request::Links if self.links.are_sound() => Reply::Done,
+            Request::Links => Reply::Declined,
             Request::Notice(notices) => self.catalog.take_notices(notices)?.map_or(Reply::Declined, Reply::Confirmed),
             Request::Errand(errand) => {
                 Box::pin(self.catalog.run_errand(*errand)).await?.map_or(Reply::Declined, Reply::Carried)
@@ -231,7 +236,7 @@ impl Responder for Node {
         }
         // A node without a view has yet to recall what it holds the catalog to, and so must not ask that.
         let verdict = match envelope.and_then(|it| it.sender.as_ref()).filter(|_| self.catalog.view().revision > 0) {
-            Some(sender) => self.senders.judge(sender, !matches!(request, Request::Ping)).await,
+            Some(sender) => self.senders.judge(sender, !matches!(request, Request::Ping | Request::Links)).await,
             None => Verdict::Unchecked,
         };
         match verdict {
@@ -241,7 +246,7 @@ impl Responder for Node {
         }
         // A node keeps its lease while its disk is stalled, so every write waits for it to take notice.
         let reply = match request {
-            Request::Notice(_) => self.dispatch(request).await,
+            Request::Notice(_) | Request::Links => self.dispatch(request).await,
             _ => self.watchdog.unless_stalled(self.dispatch(request)).await?,
         };
         Some(reply.unwrap_or_else(Reply::Failed))

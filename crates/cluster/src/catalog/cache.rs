@@ -44,6 +44,7 @@ pub(super) struct Cache {
     pub controller: Option<ControllerSeen>,
     /// What the next heartbeat will say.
     pub fitness: Fitness,
+    pub recoveries: u64,
     /// From before a heartbeat that waives the lease is sent, until one that does not has come back.
     pub is_waived: bool,
 }

@@ -356,6 +356,7 @@ impl CatalogClient {
             standing: *self.context.standing.lock(),
             process: Some(Process { incarnation, folder_lock, authority }),
             number,
+            recoveries: self.cache.lock().recoveries,
         };
         self.cache.lock().is_waived |= fitness != Fitness::Fit;
         let may_be_forgotten = || self.cache.lock().remembered_until(self.now()).is_none();
@@ -412,6 +413,7 @@ impl CatalogClient {
         }
         cache.sightings.note(view.revision);
         cache.renewed = Some(began);
+        cache.recoveries = outcome.recoveries();
         if view.me.is_some() {
             self.context.standing.lock().member = view.me;
         }

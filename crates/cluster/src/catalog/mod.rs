@@ -236,6 +236,11 @@ impl Outcome {
         self.found.get(key).map_or(0, |stored| stored.stamp)
     }
 
+    /// How often [`record::EPOCH`] has been raised, if that was read.
+    pub fn recoveries(&self) -> u64 {
+        self.found.get(record::EPOCH).map_or(0, |stored| stored.version)
+    }
+
     pub fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
         self.found.get(key).map(|stored| decode(&stored.value)).transpose()
     }

@@ -144,6 +144,9 @@ pub struct Heartbeat {
     /// Counts the process's heartbeats.
     #[serde(default)]
     pub number: u64,
+    /// How often it has seen the [`EPOCH`] raised.
+    #[serde(default)]
+    pub recoveries: u64,
 }
 
 /// Who sends a heartbeat. See [`crate::context::Settings`].

@@ -182,8 +182,8 @@ impl Controller<'_> {
         // The heartbeats must be newer than the map: a node that came up in between has no heartbeat among them.
         if view.map_stamp == outcome.stamp(record::MAP) {
             let has_interrupted = self.interrupt_abandoned_writes(&view).await?;
-            let kept_before = self.unsettled_recovery(&view, &outcome);
-            let unneeded = [self.settled_writes(&view), self.unread_manifests(&view, kept_before)].concat();
+            let parting = self.unsettled_recovery(&view, &outcome);
+            let unneeded = [self.settled_writes(&view), self.unread_manifests(&view, parting)].concat();
             if !unneeded.is_empty() && self.are_interruptions_secure(&view, has_interrupted).await {
                 self.forget(&unneeded).await?;
             }
@@ -445,20 +445,23 @@ impl Controller<'_> {
         committed.into_iter().map(|(key, _)| key).chain(surplus_failures(failures.collect())).collect()
     }
 
-    /// The revision of the last recovery while a member may have gone on without it, or else 0. The operator may yet choose that
-    /// side, whose names list the files from before. A purge erases them all the same.
-    fn unsettled_recovery(&self, view: &View, outcome: &Outcome) -> Revision {
+    /// The earliest and the latest revision at which a member may have gone on without a recovery. The operator may yet choose that
+    /// side, whose names list the files that had names then. A purge erases them all the same.
+    fn unsettled_recovery(&self, view: &View, outcome: &Outcome) -> Option<(Revision, Revision)> {
         let recovered = outcome.stamp(record::EPOCH);
-        let is_unheard = |it: &Member| self.heartbeats.get(&it.address).is_none_or(|heard| heard.stamp < recovered);
-        let is_unsettled = view.map.members.values().any(|member| !member.retiring && is_unheard(member));
-        if is_unsettled && outcome.stamp(record::RENOUNCED) < recovered { recovered } else { 0 }
+        let staying = view.map.members.values().filter(|member| !member.retiring);
+        let heard = staying.map(|member| self.heartbeats.get(&member.address));
+        let unheard = heard.filter(|heard| heard.is_none_or(|heard| heard.stamp < recovered));
+        let seen = unheard.map(|heard| heard.map_or(0, |heard| heard.heartbeat.recoveries)).min()?;
+        let earliest = if outcome.recoveries() > seen + 1 { 0 } else { recovered };
+        (outcome.stamp(record::RENOUNCED) < recovered).then_some((earliest, recovered))
     }
 
-    /// The keys of the superseded manifests that can be released. Those of writes before `kept_before` count as read.
+    /// The keys of the superseded manifests that can be released. Those that had a name at the `parting` count as read.
     ///
     /// A manifest that is `carried` has its segments kept by later ones of its name. So while it is read, the first of
     /// those that is not carried stays too.
-    fn unread_manifests<'a>(&self, view: &'a View, kept_before: Revision) -> Vec<&'a String> {
+    fn unread_manifests<'a>(&self, view: &'a View, parting: Option<(Revision, Revision)>) -> Vec<&'a String> {
         let pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
         let spans: BTreeSet<_> = self.live_heartbeats(view).filter_map(|(_, it)| it.pinned_between).collect();
         let is_spanned = |stamp: Revision| spans.iter().any(|(first, last)| (*first..=*last).contains(&stamp));
@@ -471,7 +474,8 @@ impl Controller<'_> {
             let is_pinned = pinned.contains(&superseded.manifest) || is_spanned(*stamp);
             let is_read = *stamp > seen_by_all
                 || (is_pinned && !named.contains(&superseded.manifest))
-                || superseded.manifest.write().0 < kept_before;
+                || parting
+                    .is_some_and(|(earliest, latest)| superseded.manifest.write().0 < latest && *stamp > earliest);
             let keeps_earlier = !superseded.carried && relied_on.remove(&superseded.name);
             if is_read && superseded.carried {
                 relied_on.insert(&superseded.name);

@@ -55,8 +55,7 @@ pub(crate) async fn leave(catalog: &CatalogClient) {
 }
 
 /// Has the node step aside for as long as its machine hardly lets it run, or its network loses packets.
-pub(crate) async fn watch_for_limping(catalog: Arc<CatalogClient>, peers: Arc<Peers>) {
-    let links = Links::default();
+pub(crate) async fn watch_for_limping(catalog: Arc<CatalogClient>, peers: Arc<Peers>, links: Arc<Links>) {
     tokio::join!(biased; links.keep_calling(&catalog, &peers), step_aside_while_limping(&catalog, &links));
 }
 

@@ -3,7 +3,8 @@
 //! TCP hides a loss as a delay, so such a node is never silent for long, and yet every write waits for it. It therefore keeps
 //! calling a few neighbours. A link is *lossy* if more than a quarter of its answers keep coming late. One that is cut gives no
 //! answers, and one late one when it heals. The fault is the node's own if more links are lossy than two other nodes, or one
-//! other zone, could explain.
+//! other zone, could explain. An answer counts as late only if its sender has sound links to others, so a network that is slow
+//! or full everywhere is nobody's fault.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use crate::NodeId;
 use crate::catalog::lease::CatalogClient;
 use crate::placement::Map;
 use crate::transport::latency::listen_for;
-use crate::transport::message::Request;
+use crate::transport::message::{Reply, Request};
 use crate::transport::peers::Peers;
 
 const LINKS: usize = 4;
@@ -29,6 +30,8 @@ const LATE_BY: Duration = Duration::from_millis(180);
 /// A late answer adds so much to a link's score, and a prompt one takes one off.
 const LATE_SCORE: u32 = 3;
 const LOSSY_SCORE: u32 = 12;
+/// So many prompt answers in a row make a link sound.
+const SOUND_AFTER: u32 = 10;
 
 #[derive(Default)]
 pub(crate) struct Links([Mutex<Record>; LINKS]);
@@ -38,6 +41,7 @@ struct Record {
     address: Option<String>,
     best: Option<Duration>,
     score: u32,
+    prompt_in_a_row: u32,
     /// From when the score is full until it is 0.
     is_lossy: bool,
 }
@@ -52,6 +56,12 @@ impl Record {
 impl Links {
     pub fn are_lossy(&self) -> bool {
         self.0.iter().filter(|link| link.lock().is_lossy).count() > LINKS_TO_A_ZONE_MAX
+    }
+
+    /// Whether half of them are, as beside one lossy zone.
+    pub fn are_sound(&self) -> bool {
+        let count = |counts: fn(&Record) -> bool| self.0.iter().filter(|link| counts(&link.lock())).count();
+        2 * count(|link| link.prompt_in_a_row >= SOUND_AFTER) >= count(|link| link.address.is_some()).max(1)
     }
 
     pub async fn keep_calling(&self, catalog: &CatalogClient, peers: &Arc<Peers>) {
@@ -73,13 +83,15 @@ async fn call(record: &Mutex<Record>, address: Option<&str>, peers: &Arc<Peers>)
     }
     let Some(address) = address else { return };
     let (began, best) = (Instant::now(), record.lock().best);
-    // Unlike a ping, this waits for no disk.
-    let answered = peers.call(address, Request::Notice(Vec::new())).map(|reply| reply.is_ok()).boxed().shared();
+    let answered = peers.call(address, Request::Links).map(|reply| Some(matches!(reply.ok()?, Reply::Done)));
+    let answered = answered.boxed().shared();
     let is_late = listen_for(best.unwrap_or_default() + LATE_BY, answered.clone()).await.is_none();
-    if answered.await {
+    record.lock().prompt_in_a_row *= u32::from(!is_late);
+    if let Some(has_sound_links) = answered.await {
         let mut record = record.lock();
+        record.prompt_in_a_row = SOUND_AFTER.min(record.prompt_in_a_row + u32::from(!is_late));
         record.best = Some(began.elapsed().min(best.unwrap_or(Duration::MAX)));
-        record.note_answer(is_late);
+        record.note_answer(is_late && has_sound_links);
     }
 }
 

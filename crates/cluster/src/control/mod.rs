@@ -5,7 +5,7 @@
 pub(crate) mod controller;
 pub(crate) mod fitness;
 pub(crate) mod health;
-mod links;
+pub(crate) mod links;
 pub(crate) mod lookout;
 pub(crate) mod retirement;
 pub(crate) mod watchdog;

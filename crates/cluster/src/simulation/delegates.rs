@@ -149,20 +149,18 @@ async fn a_bystander_that_restarts_during_a_commit_does_not_answer_the_old_way()
     let world = two_groups(1, false).await;
     world.harm(2, |machine| machine.has_bad_delegates = true);
     let restarting = async {
-        loop {
-            sleep(Duration::from_secs(2)).await;
-            world.kill(3);
-            world.start(3);
+        let key = format!("{}{}", record::PROPOSALS, record::name_key(NAME));
+        // It is proposed, suspended and resumed, and its last warning then waits for node 2.
+        while world.catalog.lock().get(&key).is_none_or(|proposal| proposal.version < 3) {
+            sleep(Duration::from_millis(10)).await;
         }
-    };
-    let writing = async {
-        for _ in 0..10 {
-            assert!(write_and_check(&world).await);
+        sleep(Duration::from_millis(100)).await;
+        for bystander in 3..WRITER {
+            world.kill(bystander);
+            world.start(bystander);
         }
+        sleep(Duration::from_millis(800)).await;
+        world.mend();
     };
-    tokio::select! {
-        biased;
-        () = restarting => {}
-        () = writing => {}
-    }
+    assert!(tokio::join!(biased; write_and_check(&world), restarting).0);
 }

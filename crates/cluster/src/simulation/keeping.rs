@@ -590,6 +590,32 @@ async fn files_from_before_a_recovery_stay_while_a_node_may_be_on_its_other_side
 }
 
 #[tokio::test(start_paused = true)]
+async fn files_that_lost_their_name_before_a_recovery_stay_only_for_a_node_that_missed_an_earlier_one() {
+    for (epoch, has_missed_one) in [(1u64, false), (2, false), (2, true)] {
+        let world = loaded(7).await;
+        let recover =
+            |epoch: u64| world.catalog.lock().run(&Transaction::default().put(record::EPOCH, &epoch)).unwrap();
+        let writer = node(&world, 0);
+        let old = load(&writer, "old").await;
+        let reader = writer.manifests.lookup("old").await.unwrap();
+        if has_missed_one {
+            world.kill(6);
+            sleep(MINUTE).await;
+        }
+        (1..epoch).for_each(|earlier| drop(recover(earlier)));
+        drop_name(&writer, "old").await;
+        sleep(MINUTE / 6).await;
+        world.kill(6);
+        sleep(MINUTE).await;
+        recover(epoch);
+        drop(reader);
+        sleep(MINUTE).await;
+        let is_kept = |segment: &Segment| (0..6).any(|index| world.segments_on(index).contains(segment));
+        assert!(old.iter().all(|segment| is_kept(segment) == has_missed_one), "{epoch}, {has_missed_one}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_that_stalls_while_it_collects_keeps_nothing_on_the_others() {
     let world = loaded(7).await;
     let (rack, writer) = rack(&world);

@@ -80,6 +80,9 @@ impl World {
 
     async fn carry(&self, from: usize, to: usize) -> Result<()> {
         self.delay().await;
+        if [from, to].iter().any(|end| self.machines.lock()[*end].is_lossy) && self.draw(0..3) == 0 {
+            self.pass_time(200..600).await;
+        }
         let is_blocked =
             |all: &[Machine]| all[from].is_paused || all[to].is_paused || self.cuts.lock().contains(&(from, to));
         let arrived = timeout(CONNECTION_TIMEOUT, self.wait_while(is_blocked)).await.is_ok();

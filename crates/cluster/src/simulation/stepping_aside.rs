@@ -9,7 +9,7 @@ use super::client::{self, NAMES, write};
 use super::world::World;
 use super::{HEALS_WITHIN, healthy, paused_runtime};
 use crate::catalog::record::Fitness;
-use crate::control::fitness::leave;
+use crate::control::fitness::{leave, watch_for_limping};
 
 #[tokio::test(start_paused = true)]
 async fn no_write_waits_for_a_node_that_has_left() {
@@ -65,5 +65,22 @@ fn no_read_is_stale_while_nodes_waive_their_leases_and_take_them_again() {
             clients.stop().await;
             world.history.lock().check();
         });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_lossy_links_steps_aside_unless_all_have_them() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 6, false).await;
+    let nodes = Vec::from_iter((0..6).map(|index| world.serving(index).unwrap()));
+    for node in &nodes {
+        node.context.spawn(watch_for_limping(node.catalog.clone(), node.peers.clone(), node.links.clone()));
+    }
+    for (lossy, aside) in [(4..5, vec![4]), (0..0, vec![]), (0..6, vec![])] {
+        (0..6).for_each(|index| world.harm(index, |machine| machine.is_lossy = lossy.contains(&index)));
+        sleep(Duration::from_secs(30)).await;
+        for _ in 0..30 {
+            assert_eq!(Vec::from_iter((0..6).filter(|&index| nodes[index].catalog.cached(|_| true).is_none())), aside);
+            sleep(Duration::from_secs(1)).await;
+        }
     }
 }

@@ -61,6 +61,8 @@ pub struct Machine {
     /// What its next process is told.
     pub zone: Option<String>,
     pub is_paused: bool,
+    /// Whether a third of its messages to and from other nodes come late, as if they had to be sent again.
+    pub is_lossy: bool,
     /// For how long its monotonic clock has stood still.
     pub slept: Duration,
     pub is_full: bool,

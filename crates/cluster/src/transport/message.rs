@@ -53,6 +53,8 @@ pub(crate) struct Sender {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Ping,
+    /// Declined unless its links to its neighbours are sound. Unlike a ping, it waits for no disk.
+    Links,
     /// Keys have changed, or are about to. Answer with `Confirmed` or `Declined`.
     Notice(Vec<Notice>),
     /// Call the catalog as the sender's delegate, and answer with `Carried` or `Declined`.

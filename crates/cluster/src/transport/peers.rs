@@ -118,7 +118,7 @@ impl Peers {
             return local.answer(Some(&self.envelope(address)), request).await.ok_or_else(stalled);
         }
         // A node whose disk has stalled still takes notices and errands, and does nothing else.
-        let shows_life = !matches!(request, Request::Notice(_) | Request::Errand(_));
+        let shows_life = !matches!(request, Request::Notice(_) | Request::Errand(_) | Request::Links);
         let reply = self.network.call(&self.envelope(address), request).await;
         if reply.is_err() {
             self.suspect(address);
