@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 810 are mended, and 52 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 813 are mended, and 52 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -588,6 +588,7 @@ Each has a page: how it showed, its cause, its fix and its test. 810 are mended,
 | [A killed node lost the lines that were queued for its log's reader](killed_node_loses_lines_queued_for_a_pipe.md) | A reader that stalls stops statements once the pipe is full, which is usually at 64 KiB and no longer at 4 MiB. Where the log is no file, each statement waits for the log's thread once or twice; that was not timed. A kill can still lose a queued line of a statement's end, and those of what an administrator may do during a stall, which includes ending sessions. |
 | [Any user of the machine could read the logs of `whatif cluster up`](local_clusters_logs_are_anybodys.md) | Whatever collects those logs as another user has to be given the right. |
 | [The audit line of a statement with many relations is longer than journald takes](long_audit_line_is_split_by_journald.md) | A search for a relation has to look at `names` too. |
+| [With a slow reader `unread.log` grows without bound, and the next process drops its unread lines](long_backlog_loses_its_unread_audit_lines.md) |  |
 | [Once a table has a thousand captures, no `REVOKE` on it can commit](many_captures_block_a_revoke.md) | A table can have some 900 captures, or 550 with the longest names. |
 | [A new user with a dropped user's name can drop that user's captures](new_user_owns_a_dropped_users_captures.md) |  |
 | [Whoever signed in next on a tab saw the last user's drafts, and her new password](next_user_of_a_tab_sees_the_last_ones_work.md) |  |
@@ -621,6 +622,7 @@ Each has a page: how it showed, its cause, its fix and its test. 810 are mended,
 | [A backup that falls inside a `PURGE` restores a capture that keeps the erased customer](restored_purge_is_never_finished.md) | A new field in a backup's record. |
 | [A retired node's disk kept the replicated tables, and no `PURGE` reached them](retired_disk_keeps_purged_rows.md) | A retiring node may exit up to 15 s later. Its disk is no longer a fourth copy of the replicated tables. |
 | [A former member of a capture's owner commits `ALTER CAPTURE … ALLOW`, if a refresh came between](retried_alter_capture_forgets_its_rights.md) |  |
+| [A `REVOKE` stops neither a cursor nor an uncommitted write, if its transaction also drops the table](revoke_and_drop_in_one_transaction_stop_nothing.md) | Such a transaction gets `40001` if another has changed the same table's grants. |
 | [Once a grantor has become the owner, `REVOKE` of what she granted takes nothing away](revoke_does_nothing_after_a_change_of_owner.md) | As in PostgreSQL, a former owner keeps no grant that she had before. |
 | [No `REVOKE` stops a cursor whose rows come from a question in `FROM`](revoke_misses_a_cursor_over_a_question.md) |  |
 | [`REVOKE` stops neither a cursor nor an open write that reads a table through `sources()`](revoke_misses_cursors_and_commits_on_sources.md) | A member of `pg_read_all_data` has the table looked up, as other analysts have. |
@@ -795,6 +797,7 @@ Each has a page: how it showed, its cause, its fix and its test. 810 are mended,
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) |  |
 | [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | None where a shard fits. Each portion reads a join's other side again. |
+| [A table whose shard passes a quarter of a node's memory refuses `UNION ALL` and a large `LIMIT`](large_shard_cannot_be_read_in_a_union.md) |  |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
 | [Of two `REFRESH CAPTURE`s that overlap, one gets `40001` and is not tried again](lone_refresh_is_not_retried_after_a_conflict.md) | The work is done again, and the lost attempt is listed as failed. |
 | [A text file on S3 that took over three minutes could never be loaded](long_read_from_s3_always_fails.md) |  |

@@ -4,7 +4,7 @@ State: open
 Class: refused
 Found by: a tester (a model) of the core's evaluator
 
-**How it showed.** `ORDER BY … OFFSET 300000 LIMIT 5` over six million rows got `53200` on 512 MiB. Without the `LIMIT` it was answered.
+**How it showed.** `ORDER BY … OFFSET 300000 LIMIT 5` over six million rows got `53200` on 512 MiB. Without the `LIMIT` it was answered. A `LIMIT 400000` over a `UNION ALL` of 160 MB is planned as a sort too, and got the same on 256 MiB.
 
 **Cause.** Not confirmed. Under a limit each shard sorts too, and past 100,000 rows those are whole sorts, which probably starve each other.
 

@@ -1,23 +1,27 @@
 //! A part of one shard's rows, for a wave that cannot take them all.
 //!
-//! If a plan makes its rows from each row of one source by itself, then it can be run for a portion of that source at a time.
+//! If a plan makes its rows from each row of some sources by itself, then it can be run for a portion of those at a time.
 //! A portion is a stretch of the shard's files, taken end to end. Every holder finds the same, and masks the rows outside it.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use algebra::{JoinKind, Plan, Source};
 use serde::{Deserialize, Serialize};
 use tables::File;
 use term_executor::RowNumbers;
 
-use crate::step::{Step, scans};
+use crate::input::Input;
+use crate::step::Step;
 
 /// The width of a whole shard.
 pub(crate) const WHOLE: u64 = 1 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Portion {
-    pub of: Source,
+    pub of: BTreeSet<Source>,
     /// Within [`WHOLE`].
     pub stretch: Range<u64>,
 }
@@ -40,30 +44,73 @@ impl Portion {
     }
 }
 
-impl Step {
-    /// The source of which it can take a [`Portion`]. Each computes all else anew, which must come out the same.
-    pub(crate) fn divisible_source(&self) -> Option<Source> {
-        self.divisible_within(&self.plan).filter(|_| algebra::is_steady(&self.plan)).cloned()
+/// How a step is run in portions.
+pub(crate) struct Division {
+    sources: BTreeSet<Source>,
+    /// The plan for all portions but the first. It lacks the branches of unions that read none of the sources.
+    later: Arc<Plan>,
+}
+
+impl Division {
+    /// Absent if there is none. `is_limited_again` tells that the reader repeats the step's limit, and any sort under it.
+    pub fn of(step: &Step, is_limited_again: bool) -> Option<Division> {
+        let has_files = |input: &Input| {
+            !matches!(input, Input::Cached(_))
+                && input.relation().is_some_and(|it| !it.is_replicated() && it.external.is_none())
+        };
+        let mut candidates = Vec::from_iter(step.inputs.iter().filter(|(_, input)| has_files(input)));
+        candidates.sort_by_key(|(_, input)| Reverse(input.rows()));
+        let mut division = None::<Division>;
+        for (source, _) in candidates {
+            let sources = division.iter().flat_map(|it| &it.sources).chain([source]).cloned().collect();
+            let mut later = Plan::clone(&step.plan);
+            let rows = if is_limited_again { under_limit(&mut later) } else { &mut later };
+            // Each portion computes all else anew, which must come out the same.
+            if algebra::is_steady(rows) && keep_divided(rows, &sources) {
+                division = Some(Division { sources, later: Arc::new(later) });
+            }
+        }
+        division
     }
 
-    fn divisible_within<'a>(&self, plan: &'a Plan) -> Option<&'a Source> {
-        match plan {
-            Plan::Scan { source, .. } => {
-                let relation =
-                    self.inputs.get(source).filter(|it| !matches!(it, crate::Input::Cached(_)))?.relation()?;
-                let has_files = !relation.is_replicated() && relation.external.is_none();
-                (has_files && scans(&self.plan, source) == 1).then_some(source)
-            }
-            Plan::Filter { input, .. }
-            | Plan::Extend { input, .. }
-            | Plan::Keep { input, .. }
-            | Plan::Series { input, .. } => self.divisible_within(input),
-            Plan::Join { kind: JoinKind::Full, .. } => None,
-            Plan::Join { kind: JoinKind::Inner, left, right, .. } => {
-                self.divisible_within(left).or_else(|| self.divisible_within(right))
-            }
-            Plan::Join { left, .. } => self.divisible_within(left),
-            _ => None,
+    /// The step for this stretch of a shard.
+    pub fn portion(&self, step: &Step, stretch: Range<u64>) -> Step {
+        let mut step = step.clone();
+        if stretch.start > 0 {
+            step.plan = self.later.clone();
         }
+        step.portion = Some(Portion { of: self.sources.clone(), stretch });
+        step
+    }
+}
+
+fn under_limit(plan: &mut Plan) -> &mut Plan {
+    match plan {
+        Plan::Limit { input, .. } => match &mut **input {
+            Plan::Sort { input, .. } => input,
+            unsorted => unsorted,
+        },
+        unlimited => unlimited,
+    }
+}
+
+/// Leaves of the plan what is made of the sources' rows. Tells whether each of its rows then comes from just one of those.
+fn keep_divided(plan: &mut Plan, sources: &BTreeSet<Source>) -> bool {
+    let reads = |plan: &Plan| plan.sources().iter().any(|source| sources.contains(source));
+    match plan {
+        Plan::Scan { source, .. } => sources.contains(source),
+        Plan::Filter { input, .. }
+        | Plan::Extend { input, .. }
+        | Plan::Keep { input, .. }
+        | Plan::Series { input, .. } => keep_divided(input, sources),
+        Plan::Join { kind, left, right, .. } => match reads(right) {
+            true => *kind == JoinKind::Inner && !reads(left) && keep_divided(right, sources),
+            false => *kind != JoinKind::Full && keep_divided(left, sources),
+        },
+        Plan::Union { inputs, .. } => {
+            inputs.retain(reads);
+            !inputs.is_empty() && inputs.iter_mut().all(|input| keep_divided(input, sources))
+        }
+        _ => false,
     }
 }

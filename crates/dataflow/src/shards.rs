@@ -26,7 +26,7 @@ use crate::budget::{Held, is_over_budget};
 use crate::input::{Input, Inputs, statistics};
 use crate::node::Dataflow;
 use crate::pools::{Priority, coordinate};
-use crate::portion::{Portion, WHOLE};
+use crate::portion::{Division, WHOLE};
 use crate::release::Release;
 use crate::step::{Executor, Step, StepRequest, scan_part};
 use crate::tasks::Request;
@@ -118,7 +118,7 @@ impl ShardTask {
 
     /// For a gather of so many shards that has failed: makes the waves smaller, or gives the error back if that cannot help.
     pub(crate) fn shrink_waves(&self, shards: usize, error: Error) -> Result<()> {
-        let can_help = (shards > 1 || self.step.divisible_source().is_some()) && is_over_budget(&error);
+        let can_help = is_over_budget(&error) && (shards > 1 || self.division().is_some());
         let shards_max = self.wave_shards_max.as_ref().filter(|_| can_help).ok_or(error)?;
         shards_max.fetch_min(shards.div_ceil(SMALLER_WAVE_ONE_IN), Relaxed);
         Ok(())
@@ -140,12 +140,15 @@ impl ShardTask {
         self.next_portion(left).await
     }
 
-    /// The same for a part of the first shard.
+    fn division(&self) -> Option<Division> {
+        Division::of(&self.step, matches!(self.combine, Some(Plan::Limit { .. })))
+    }
+
+    /// As [`ShardTask::next_wave`], for a part of the first shard.
     async fn next_portion(&self, mut left: Left) -> Result<(Held, Left)> {
-        let of = self.step.divisible_source().expect("or the waves would not have shrunk so far");
+        let division = self.division().expect("or the waves would not have shrunk so far");
         let rows = loop {
-            let mut step = self.step.clone();
-            step.portion = Some(Portion { of: of.clone(), stretch: left.read..WHOLE.min(left.read + left.width) });
+            let step = division.portion(&self.step, left.read..WHOLE.min(left.read + left.width));
             let task = ShardTask::new(step, self.combine.clone(), self.source.clone(), self.is_encoded);
             match Arc::new(task).gather(&left.shards[..1]).await {
                 Ok((output, _)) => break output.rows,

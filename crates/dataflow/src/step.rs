@@ -402,7 +402,7 @@ impl Step {
             return self.scan_external(source, relation, shards).map(Opened::Scan);
         }
         let mut files = relation.files_for(cluster, shards).await?;
-        if let Some(portion) = self.portion.as_ref().filter(|portion| portion.of == *source) {
+        if let Some(portion) = self.portion.as_ref().filter(|portion| portion.of.contains(source)) {
             files = portion.among(files);
         }
         Ok(match relation.format {

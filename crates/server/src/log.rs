@@ -4,7 +4,7 @@
 //! that. So the lines go through a bounded queue. The log is the record of who asked what, and the queue dies with the
 //! process. So a statement waits until its announcement has left the queue, and is refused if the reader has stalled.
 //!
-//! The lines that stay behind then are also put into a file, the *backlog*, until the reader has taken them all. The next process
+//! The lines that stay behind then are also put into a file, the *backlog*, until the reader has taken them. The next process
 //! begins its log with any backlog that it finds.
 
 use std::collections::VecDeque;
@@ -22,6 +22,8 @@ use tokio::time::timeout;
 
 const REFUSING_FROM_BYTES: u64 = 4 << 20;
 const DROPPING_FROM_BYTES: u64 = 16 << 20;
+/// The backlog is written anew once the reader has taken so much of it.
+const READ_BACKLOG_BYTES_MAX: u64 = 1 << 20;
 /// How long a process that is ending waits for the reader.
 const LAST_LINES_TIMEOUT: Duration = Duration::from_secs(1);
 /// Waits are counted in ticks, so that a pause of this process does not pass for a stall of the reader.
@@ -60,14 +62,14 @@ impl Queue {
         self.written_bytes.max(self.saved_bytes)
     }
 
-    /// The lines that would not, the last first.
-    fn unsafe_lines(&self) -> Vec<Arc<[u8]>> {
-        let mut end = self.queued_bytes;
-        let is_unsafe = |line: &&Arc<[u8]>| {
-            end -= line.len() as u64;
-            end >= self.safe_bytes()
+    /// The lines that begin there or later, the last first.
+    fn lines_from(&self, start_bytes: u64) -> Vec<Arc<[u8]>> {
+        let mut begins_at = self.queued_bytes;
+        let is_later = |line: &&Arc<[u8]>| {
+            begins_at -= line.len() as u64;
+            begins_at >= start_bytes
         };
-        self.waiting.iter().rev().take_while(is_unsafe).cloned().collect()
+        self.waiting.iter().rev().take_while(is_later).cloned().collect()
     }
 
     /// Counting those that are being written.
@@ -188,20 +190,57 @@ fn pass_on() {
 
 /// Saves the lines once any has waited for a tick.
 fn keep_backlog(path: &Path) {
-    let (mut queued_before, mut may_exist) = (QUEUE.lock().queued_bytes, true);
+    // Where in the log the file begins, if it is this process's.
+    let (mut queued_before, mut may_exist, mut start_bytes) = (QUEUE.lock().queued_bytes, true, None);
     loop {
         std::thread::sleep(TICK);
         let queue = QUEUE.lock();
-        let is_behind = queue.written_bytes < std::mem::replace(&mut queued_before, queue.queued_bytes);
-        let (lines, is_own) = (if is_behind { queue.unsafe_lines() } else { vec![] }, queue.saved_bytes > 0);
-        drop(queue);
-        if !lines.is_empty() {
-            // An earlier process's lines are among these, as far as they are unread.
-            let file = File::options().create(true).write(true).append(is_own).truncate(!is_own).open(path);
-            _ = file.and_then(|mut file| lines.iter().rev().try_for_each(|line| file.write_all(line)));
-            (QUEUE.lock().saved_bytes, may_exist) = (queued_before, true);
-        } else if !is_behind && std::mem::take(&mut may_exist) {
-            _ = fs::remove_file(path);
+        if queue.written_bytes >= std::mem::replace(&mut queued_before, queue.queued_bytes) {
+            drop(queue);
+            start_bytes = None;
+            if std::mem::take(&mut may_exist) {
+                _ = fs::remove_file(path);
+            }
+            continue;
         }
+        let kept = start_bytes.filter(|start| queue.written_bytes - start <= READ_BACKLOG_BYTES_MAX);
+        let start = kept.unwrap_or(queue.written_bytes);
+        let lines = queue.lines_from(if kept.is_some() { queue.safe_bytes() } else { start });
+        drop(queue);
+        start_bytes = save(path, &lines, kept.is_some()).ok().map(|()| start);
+        QUEUE.lock().saved_bytes = queued_before;
+    }
+}
+
+/// Appends the lines to the file, or else has them take its place.
+fn save(path: &Path, last_first: &[Arc<[u8]>], appends: bool) -> std::io::Result<()> {
+    let new = path.with_extension("new");
+    let mut file = if appends { File::options().append(true).open(path)? } else { File::create(&new)? };
+    last_first.iter().rev().try_for_each(|line| file.write_all(line))?;
+    if appends { Ok(()) } else { fs::rename(new, path) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_backlog_of_a_reader_that_never_catches_up_loses_what_has_been_read() {
+        let path = std::env::temp_dir().join(format!("whatif-backlog-{}", std::process::id()));
+        Log::keep_backlog_in(path.clone());
+        for letter in b'a'..=b'e' {
+            {
+                let mut queue = QUEUE.lock();
+                queue.waiting.push_back(vec![letter; 1 << 20].into());
+                queue.queued_bytes += 1 << 20;
+                if queue.waiting.len() > 2 {
+                    queue.waiting.pop_front();
+                    queue.written_bytes += 1 << 20;
+                }
+            }
+            Log::await_on_disk().await;
+        }
+        let saved = fs::read(&path).and_then(|saved| fs::remove_file(&path).map(|()| saved)).unwrap();
+        assert_eq!(Vec::from_iter(saved.into_iter().step_by(1 << 20)), b"cde");
     }
 }

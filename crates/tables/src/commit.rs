@@ -35,7 +35,7 @@ use crate::pins::{pins_of_capture, pins_of_table};
 use crate::reads::Reads;
 use crate::records::Version;
 use crate::relation::Relation;
-use crate::transaction::{Changes, State, Transaction};
+use crate::transaction::{Changes, Removed, State, Transaction};
 use crate::version::{NewFiles, Tail};
 
 /// Among the names at stake in a commit, it stands for all.
@@ -104,7 +104,7 @@ impl Transaction {
     }
 
     async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Written> {
-        let State { mut changes, mut staged } = state;
+        let State { mut changes, mut staged, removed } = state;
         if changes.is_empty() {
             return Ok(Written::new());
         }
@@ -136,8 +136,16 @@ impl Transaction {
             let keeps = kept.iter().flatten().map(|name| (name.clone(), Change::Keep)).collect();
             let decision =
                 Decision { changes: keeps, keeps_all: kept.is_none(), promises_only_new: true, ..Decision::default() };
-            let merge =
-                Merge { cluster: &self.cluster, statement, write: id, base, now: &now, changes: &changes, decision };
+            let merge = Merge {
+                cluster: &self.cluster,
+                statement,
+                write: id,
+                base,
+                now: &now,
+                changes: &changes,
+                removed: &removed,
+                decision,
+            };
             merge.decide(&read).await.map_err(to_cluster)
         };
         write.commit(staged, decide).await.map_err(from_cluster)?;
@@ -156,6 +164,7 @@ struct Merge<'a> {
     base: &'a Names,
     now: &'a Names,
     changes: &'a Changes,
+    removed: &'a Removed,
     decision: Decision,
 }
 
@@ -211,12 +220,18 @@ impl Merge<'_> {
         self.statement.pass_point_of_no_return().map(|()| self.decision)
     }
 
-    /// The entries that will have no name any more, as they are now.
+    /// The entries that will have no name any more, with the rights that they had last.
     async fn dropped_by(&self, changes: &Changes) -> Result<Vec<Arc<Entry>>> {
         let (staying, mut dropped) = (BTreeSet::from_iter(changes.values().flatten().map(|ours| ours.id)), vec![]);
         for name in changes.keys() {
             let now = Found::readable_among(self.now, name).await?;
-            dropped.extend(now.map(|now| now.entry).filter(|now| !staying.contains(&now.id)));
+            let Some(theirs) = now.map(|now| now.entry).filter(|now| !staying.contains(&now.id)) else { continue };
+            dropped.push(match Found::readable_among(self.base, name).await?.zip(self.removed.get(&theirs.id)) {
+                Some((base, ours)) => {
+                    Arc::new(Entry::clone(&theirs).succeeding(last_annotated(&base.entry, ours, &theirs)?))
+                }
+                None => theirs,
+            });
         }
         Ok(dropped)
     }

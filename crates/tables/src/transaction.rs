@@ -61,16 +61,20 @@ pub(crate) struct State {
     pub changes: Changes,
     /// Some may belong to no entry any more.
     pub staged: Vec<Staged>,
+    pub removed: Removed,
 }
+
+/// The entries that a transaction has changed and then taken off their names, as it had left them.
+pub(crate) type Removed = BTreeMap<crate::Id, Arc<Entry>>;
 
 /// The changes that a transaction had made at some time.
 #[derive(Clone, Default)]
-pub struct Savepoint(Changes);
+pub struct Savepoint(Changes, Removed);
 
 impl Savepoint {
     /// About what it takes, without its entries.
     pub fn size_bytes(&self) -> usize {
-        self.0.keys().map(|name| name.len() + 2 * size_of::<String>()).sum()
+        self.0.keys().map(String::len).sum::<usize>() + 2 * size_of::<String>() * (self.0.len() + self.1.len())
     }
 }
 
@@ -106,7 +110,7 @@ impl Transaction {
     /// One for reading, that goes on seeing what this one sees now. What it reads counts as read by this one.
     pub async fn frozen(&self) -> Result<Transaction> {
         let snapshot = OnceCell::from(Mutex::new(self.snapshot().await?));
-        let state = Mutex::new(State { changes: self.state.lock().changes.clone(), staged: vec![] });
+        let state = Mutex::new(State { changes: self.state.lock().changes.clone(), ..State::default() });
         let new = Transaction::new(self.cluster.clone(), &self.user, self.temporary.clone());
         Ok(Transaction {
             began_at: self.began_at,
@@ -345,7 +349,9 @@ impl Transaction {
     pub fn remove(&self, name: &str) {
         if !is_pin(name) {
             self.note_named(name);
-            self.state.lock().changes.insert(name.to_owned(), None);
+            let mut state = self.state.lock();
+            let own = state.changes.insert(name.to_owned(), None).flatten().filter(|_| !is_temporary(name));
+            state.removed.extend(own.map(|entry| (entry.id, entry)));
         }
     }
 
@@ -361,11 +367,13 @@ impl Transaction {
 
     /// The changes so far.
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint(self.state.lock().changes.clone())
+        let state = self.state.lock();
+        Savepoint(state.changes.clone(), state.removed.clone())
     }
 
     /// Forgets the changes since.
     pub fn roll_back_to(&self, savepoint: &Savepoint) {
-        self.state.lock().changes = savepoint.0.clone();
+        let state = &mut *self.state.lock();
+        Savepoint(state.changes, state.removed) = savepoint.clone();
     }
 }

@@ -60,6 +60,9 @@ async fn a_shard_that_does_not_fit_the_memory_for_results_is_read_and_written_in
         client.run(sql).await;
     }
     assert_eq!(client.run("SELECT count(*), sum(n), sum(k) FROM t").await, "399600|79920000000|799200");
+    client.run("CREATE TABLE u AS TABLE t UNION ALL SELECT 7, 0, '' UNION ALL SELECT * FROM t WHERE n < 3").await;
+    assert_eq!(client.run("SELECT count(*), sum(n) FROM u").await, "399603|79920000010");
+    assert_eq!(client.run("CREATE TABLE v AS TABLE t LIMIT 333333").await, "SELECT 333333");
 }
 
 #[tokio::test]

@@ -98,7 +98,14 @@ fn work_on_a_dropped_table_is_judged_by_its_last_grants() {
     let tables = Vec::from_iter((100..160).map(|number| format!("t{number}")));
     admin.execute(&String::from_iter(tables.iter().map(|it| format!("CREATE TABLE {it} AS SELECT 1 AS n;")))).unwrap();
     admin.execute(&format!("GRANT ALL ON {} TO ann, bob", tables.join(", "))).unwrap();
-    let cases = [("t100", "ann", false), ("t100", "bob", true), ("t158", "ann", false), ("t159", "ann", true)];
+    let cases = [
+        ("t100", "ann", false),
+        ("t100", "bob", true),
+        ("t158", "ann", false),
+        ("t159", "ann", true),
+        ("t101", "ann", false),
+        ("t102", "ann", true),
+    ];
     let begun = cases.map(|(table, user, _)| {
         let [mut reader, mut writer] = [(); 2].map(|()| sign_in(&service, user, Some("x")).unwrap());
         reader.execute(&format!("BEGIN; DECLARE k CURSOR FOR TABLE {table}")).unwrap();
@@ -106,7 +113,9 @@ fn work_on_a_dropped_table_is_judged_by_its_last_grants() {
         [(reader, "FETCH ALL FROM k"), (writer, "COMMIT")]
     });
     admin.execute("REVOKE SELECT ON t100, t158 FROM ann").unwrap();
-    admin.execute(&format!("DROP TABLE {}; CREATE TABLE t100 (n integer)", tables.join(", "))).unwrap();
+    admin.execute("BEGIN; REVOKE SELECT ON t101 FROM ann; SAVEPOINT s").unwrap();
+    admin.execute("REVOKE SELECT ON t102 FROM ann; DROP TABLE t102; ROLLBACK TO s").unwrap();
+    admin.execute(&format!("DROP TABLE {}; CREATE TABLE t100 (n integer); COMMIT", tables.join(", "))).unwrap();
     std::thread::sleep(Duration::from_millis(600));
     for ((table, user, goes_on), ends) in cases.into_iter().zip(begun) {
         for (mut connection, sql) in ends {
