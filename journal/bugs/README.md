@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 813 are mended, and 52 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 816 are mended, and 54 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -35,6 +35,7 @@ Each has a page: how it showed, its cause, its fix and its test. 813 are mended,
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
+| [After the upgrade from 0.4, a capture over pandas' periods fails with an error that names no remedy](capture_of_pandas_periods_is_not_rerun_after_the_upgrade.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
@@ -47,6 +48,7 @@ Each has a page: how it showed, its cause, its fix and its test. 813 are mended,
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
+| [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [The workbench cannot upload a file with 400 long headings](workbench_refuses_a_file_of_many_long_headings.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
@@ -359,6 +361,7 @@ Each has a page: how it showed, its cause, its fix and its test. 813 are mended,
 | [An explanation did not hold in PostgreSQL where relaxed SQL could not name the order of a window's ties](relaxed_sql_still_leaves_ties_open.md) | Such relaxed SQL is longer. A window with `lag` or the like computes a `row_number` too if another follows. Rows that are alike may be paired otherwise with the results of two windows than before. |
 | [A transaction that renames a view brings it back, though it has been dropped meanwhile](rename_brings_back_a_dropped_view.md) |  |
 | [After a rename, a named scenario read today's rows under a statement's question](rename_turns_a_named_scenario_to_todays_rows.md) |  |
+| [Files that Arrow has partitioned anew are loaded with invented keys](repartitioned_pandas_files_get_invented_keys.md) |  |
 | [Once a column was replaced by another of its name, declared scenarios failed or gave the baseline](replaced_column_refuses_declared_scenarios.md) | That refusal lasts until the capture is refreshed, and goes by the name anywhere in a statement that changes or reads the table. At first it went by all statements, and so refused those about other tables. |
 | [A machine that woke after it had been replaced shared its successor's lease, and missed writes](replaced_machine_answers_the_old_way.md) | A node that returns after a reboot, on another disk or from 0.2, while the map still has it as up, waits up to a lease (7 s) before it serves. |
 | [An object that was overwritten during its load gave rows of both versions](replaced_object_loads_a_mixture.md) | One optional field in the description of a file that nodes send each other. |
@@ -444,6 +447,7 @@ Each has a page: how it showed, its cause, its fix and its test. 813 are mended,
 | [Once a capture's tables were dropped, a subquery that no row asked for raised its error under a scenario](unasked_subquery_fails_without_its_tables.md) | A scenario or a relaxed query that truly fails, in a capture with a subquery that can, runs twice. |
 | [The files of a failed Databricks job were loaded](uncommitted_databricks_files_are_loaded.md) |  |
 | [A capture that a purge could not refresh forgets that its table was renamed](unpurged_capture_forgets_a_rename.md) | A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. On five busy nodes with four dropped tables, the median went from 0.8 to 2 ms, and with 950 tables from 1–3 to 6–16 ms, or 20 during commits. With two nodes paused just after a large commit, a first answer took 1.1 s in place of under 10 ms. |
+| [After the upgrade from 0.4, a view of a `COMPARE` shows the difference under the baseline's name](upgrade_from_0_4_shifts_a_compare_views_columns.md) |  |
 | [After the upgrade, a capture was rerun over a lake's pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder or a Delta table gets `WI001` too, until it is refreshed or accepted. |
 | [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | Such a view is described once more for each statement. The migration cannot bind, so it also refuses a view whose keys are all texts. |
 | [An upload lost rows, quotes and digits](upload_is_typed_and_loaded_by_two_readers.md) | The page reads a file twice, and its libraries are 87 kB larger. A file that is not in UTF-8 or UTF-16 is refused, where its `COPY` could be given an `ENCODING`. |
@@ -453,6 +457,7 @@ Each has a page: how it showed, its cause, its fix and its test. 813 are mended,
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
 | [A change to a reloaded table gave a capture's baseline if it read a view of the old one](view_in_a_subquery_lifts_a_refusal.md) | One that changes the new table and itself reads the old is refused too. |
 | [A view read other columns once its capture had been replaced](view_misreads_a_replaced_capture.md) | An optional field in a view's record. A view that an earlier version made lacks it until it is made again. |
+| [A view of `what_if()` shows one column under another's name once its capture is replaced](view_of_what_if_swaps_columns_when_its_capture_is_replaced.md) |  |
 | [After a reload, a view's change missed a capture that has the table by an earlier name](views_change_misses_a_renamed_capture.md) | That holds for any such view of several relations, whether or not it reads that capture. |
 | [A view's `INSERT` without a list filled other columns after a reload](views_insert_fills_other_columns.md) |  |
 | [A view's question gives the baseline after some reloads](views_question_misses_a_reload.md) | Such views have to be made again, or their captures refreshed. The checks go by the view's words, so a word that only looks like the column or the scenario counts too. A scenario that version 0.2 made does not record its tables, and is not checked; nor is one that only another scenario names. [One refusal is still needless](view_is_refused_for_a_table_that_its_scenario_leaves.md), and so is [another](view_is_refused_after_a_rename_and_back.md). [A dropped column lifts the second refusal.](drop_column_lifts_the_views_refusal.md) |

@@ -28,7 +28,7 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String) -> Resul
     let declarations: Vec<_> =
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
     create.what_if.check_parameters(&declarations)?;
-    let body = bind(&call.transaction, &create.what_if, text, &[]).await?;
+    let body = bind(call, &create.what_if, text, &[]).await?;
     write_out(&call.transaction, create.what_if.clone(), Some(create), &mut vec![]).await?;
 
     let entry = Entry::new(call.user.reference(), language::Table::of_fields(name, &[]), vec![], body);
@@ -50,7 +50,7 @@ pub async fn refresh(call: &Call, name: &Name) -> Result<()> {
         let Command::CreateScenario(create) = Statement::parse(&NamedScenario::statement(text))?.command else {
             unreachable!("the statement creates a scenario")
         };
-        bind(&call.transaction, &create.what_if, create.text, old.entry.asked()).await
+        bind(call, &create.what_if, create.text, old.entry.asked()).await
     };
     let mut entry = Entry::clone(&old.entry);
     entry.body = rebinding.await.map_err(in_definition)?;
@@ -60,7 +60,8 @@ pub async fn refresh(call: &Call, name: &Name) -> Result<()> {
 
 /// The statements `what_if`, which have this text, with what their names mean now. One that nothing has keeps what it
 /// meant `before`, if that still exists.
-async fn bind(transaction: &Transaction, what_if: &WhatIf, text: String, before: &[Binding]) -> Result<Body> {
+async fn bind(call: &Call, what_if: &WhatIf, text: String, before: &[Binding]) -> Result<Body> {
+    let transaction = &call.transaction;
     let statement = NamedScenario::statement(&text);
     let mut names = transaction.bind(&statement, &Mention::all_within(&statement)?).await?;
     for old in before {
@@ -76,7 +77,11 @@ async fn bind(transaction: &Transaction, what_if: &WhatIf, text: String, before:
             return Err(unknown(Kind::Table, table));
         }
     }
-    Ok(Body::Scenario(NamedScenario { text, names }))
+    Ok(Body::Scenario(NamedScenario {
+        called: call.transaction.called_in(&text, &call.settings.search_path(&call.user.name)).await?,
+        text,
+        names,
+    }))
 }
 
 /// The lines of `ALLOW` that these named scenarios need on the tables that a capture `reads`. The client is told them.

@@ -61,6 +61,7 @@ pub use table::{Table, TableColumn};
 pub mod tokens {
     pub use crate::mention::name_behind_alias;
     pub use crate::parse::has_star;
+    pub use crate::parse::tokens::captures_taken_by_place;
     pub use crate::parse::tokens::{Positions, is_word, raw_tokens};
     pub use crate::syntax::{is_reserved, start};
 }

@@ -244,7 +244,7 @@ pub(crate) fn in_from(call: &Call, loader: &Loader, questions: Vec<Question>, de
     })
 }
 
-fn deeper(depth: usize) -> Result<usize> {
+pub(crate) fn deeper(depth: usize) -> Result<usize> {
     if depth < DEPTH_MAX {
         return Ok(depth + 1);
     }

@@ -197,10 +197,10 @@ impl Resolver<'_> {
             resolved.write_out_views(self.transaction).await?;
             let (before_views, reads_its_target) = (Box::new(names.scope), names.reads_its_target);
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
-            if !names.inner.is_empty() {
-                Box::pin(crate::view_columns::check(*self, before_views.to_write_out.iter())).await?;
-            }
             (names.before_views, names.reads_its_target) = (Some(before_views), reads_its_target);
+        }
+        if !names.inner.is_empty() || !names.scope.answers.is_empty() {
+            Box::pin(crate::view_columns::check(*self, &names, depth)).await?;
         }
         match names.scope.to_write_out.first() {
             None => Ok((resolved, names)),

@@ -437,6 +437,7 @@ impl Session {
                 // A copy that awaits its data has written nothing yet.
                 let has_ended = outcome.as_ref().is_ok_and(|outcome| !matches!(outcome, Outcome::CopyIn(_)));
                 self.has_committed |= has_ended && call.is_autocommit && Writes::of(command) != Writes::Nothing;
+                self.has_committed |= has_ended && matches!(command, Command::CopyTo(copy) if copy.path.is_some());
                 return outcome;
             }
         };

@@ -123,6 +123,8 @@ pub struct View {
     /// reads a capture or a question, whose types may change under it.
     #[serde(default)]
     pub has_lasting_types: bool,
+    #[serde(default)]
+    pub called: Vec<Called>,
     /// Whether the transaction that holds it has written its query, though perhaps the same as before.
     #[serde(skip)]
     pub is_written: bool,
@@ -134,6 +136,17 @@ pub struct NamedScenario {
     /// As written, in their parentheses, but that a bare name is one of the schema `public`.
     pub text: String,
     pub names: Vec<Binding>,
+    #[serde(default)]
+    pub called: Vec<Called>,
+}
+
+/// A capture whose columns a stored text may take from `what_if()` by their places.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Called {
+    /// As the string has it.
+    pub capture: String,
+    /// Those that it had when the text was stored.
+    pub columns: Vec<String>,
 }
 
 /// What a name in a stored text meant when that was stored.

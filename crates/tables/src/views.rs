@@ -9,16 +9,29 @@ use crate::entry::Entry;
 use crate::records::{Id, View};
 use crate::transaction::Transaction;
 
+impl View {
+    /// A view's query, without the `*` around it that the view's own list of columns is kept as.
+    pub fn as_written(query: &str) -> &str {
+        let written = query.strip_prefix("SELECT * FROM (").and_then(|rest| rest.rsplit_once(") AS query ("));
+        let written = written.filter(|(_, columns)| columns.find(')') == Some(columns.len().saturating_sub(1)));
+        written.map_or(query, |(written, _)| written)
+    }
+}
+
 impl Entry {
     /// Whether a view needs the column with this id. Absent if its text does not tell, as where a `*` may take it unseen.
     pub fn reads_column(&self, id: Id) -> Result<Option<bool>> {
         let Some(view) = self.view() else { return Ok(None) };
-        let (mentions, bindings) = (Mention::all_within(&view.query)?, || view.inputs.iter().chain(&view.asked));
+        // A query may only look as if it had such a list.
+        let query = Some(View::as_written(&view.query))
+            .filter(|it| language::Statement::parse(it).is_ok())
+            .unwrap_or(&view.query);
+        let (mentions, bindings) = (Mention::all_within(query)?, || view.inputs.iter().chain(&view.asked));
         let mut answer = Some(false);
         for binding in bindings() {
             let Some(place) = binding.columns.iter().position(|column| column.id == id) else { continue };
             let name = &binding.columns[place].name;
-            let is_written = columns_written(&view.query, &mentions, &binding.name, &|_, _| false).contains(name);
+            let is_written = columns_written(query, &mentions, &binding.name, &|_, _| false).contains(name);
             let is_taken = mentions.iter().any(|it| it.name == binding.name && place < it.columns_taken);
             let is_shown = is_taken && self.table.columns.iter().any(|column| column.name == *name);
             let has_namesake = bindings().flat_map(|it| &it.columns).any(|it| it.name == *name && it.id != id);
@@ -45,6 +58,7 @@ impl Transaction {
         }
         Ok(View {
             has_lasting_types: false,
+            called: vec![],
             is_written: false,
             inputs: self.bind(&query, &read).await?,
             asked: self.bind(&query, &asked).await?,

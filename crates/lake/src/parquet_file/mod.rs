@@ -74,6 +74,8 @@ impl ParquetFile {
             let (mut fields, conventions): (Vec<_>, _) = described.unzip();
             let index = notes.range_index(footer.metadata().file_metadata().num_rows() as u64);
             let index = index.filter(|index| fields.iter().all(|field| field.name != index.name));
+            // A program that has taken a column out, to partition by it, has also dealt the rows anew.
+            let index = index.filter(|index| index.columns_beside <= fields.len());
             fields.extend(index.iter().map(|index| StoredField {
                 name: index.name.clone(),
                 ty: Ok(Some(Type::Int8)),
@@ -102,10 +104,9 @@ impl ParquetFile {
             Some(ty) if ty == Type::Int8 || ty.is_numeric() => ty,
             ty => return Ok(ty.is_none_or(|ty| ty.is_float() || ty.is_integer())),
         };
-        let fits = |value: Value| match value {
-            Value::Int(number) => number.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS,
-            other => other.is_null(),
-        };
+        let is_small =
+            |text: String| text.parse::<i64>().is_ok_and(|it| it.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS);
+        let fits = |value: Value| value.to_text(ty).is_none_or(is_small);
         for (group, bounds) in self.bounds(field, ty).into_iter().enumerate() {
             let all_fit = match bounds.range {
                 Some((least, most)) => fits(least) && fits(most),

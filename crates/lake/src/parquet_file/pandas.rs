@@ -53,6 +53,9 @@ pub(super) struct RangeIndex {
     start: i64,
     stop: i64,
     step: i64,
+    /// How many pandas wrote.
+    #[serde(skip)]
+    pub columns_beside: usize,
 }
 
 impl RangeIndex {
@@ -62,7 +65,8 @@ impl RangeIndex {
         let index = RangeIndex::deserialize(&notes["index_columns"][0]).ok()?;
         let (span, step) = (i128::from(index.stop) - i128::from(index.start), i128::from(index.step));
         let length = (span + step - step.signum()).checked_div(step)?.max(0);
-        (length == i128::from(rows)).then_some(index)
+        (length == i128::from(rows))
+            .then(|| RangeIndex { columns_beside: notes["columns"].as_array().map_or(0, Vec::len), ..index })
     }
 
     /// For these of the file's rows.

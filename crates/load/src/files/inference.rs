@@ -93,6 +93,7 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
     let mut columns = listed.iter().map(|name| (name.text.clone(), None::<Type>)).collect_vec();
     // The names of those that a float may not hold.
     let mut are_exact = std::collections::BTreeSet::new();
+    let mut have_floats = std::collections::BTreeSet::new();
     for file in &files.files {
         let in_file = |error: Error| Error { message: format!("{}: {}", files.origin(file), error.message), ..error };
         let found = ParquetFile::open(files.open(loader, file).await?, file.bytes).await.map_err(in_file)?;
@@ -107,6 +108,7 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
             if !are_exact.contains(name) && !found.fits_a_float(place).await.map_err(in_file)? {
                 are_exact.insert(name.clone());
             }
+            have_floats.extend(ty.is_float().then(|| name.clone()));
             let ty = if ty == Type::Uuid { Type::Text } else { ty };
             let earlier = so_far.unwrap_or(ty);
             let message = || format!("column \"{name}\" is of type {ty}, and in another file of type {earlier}");
@@ -115,7 +117,9 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
         }
     }
     // Beside small integers, floats stay floats: a `numeric` has no NaN and no infinity.
-    let settled = |name, ty| if ty == Type::Numeric && !are_exact.contains(name) { Type::Float8 } else { ty };
+    let settled = |name, ty| {
+        if ty == Type::Numeric && have_floats.contains(name) && !are_exact.contains(name) { Type::Float8 } else { ty }
+    };
     Ok(columns.iter().map(|(name, ty)| column(name, settled(name, ty.unwrap_or(Type::Text)))).collect())
 }
 

@@ -21,7 +21,7 @@ pub enum ByPosition {
 impl ByPosition {
     /// For a mention in a view's query. If that is in a question, `in_question` tells whether the question has a `*`.
     pub fn of(mention: &Mention, query: &str, in_question: Option<bool>) -> Result<ByPosition> {
-        let has_star = in_question.map_or_else(|| has_star(as_written(query)), Ok)?;
+        let has_star = in_question.map_or_else(|| has_star(tables::View::as_written(query)), Ok)?;
 
         let mut spanned = raw_tokens(query)?;
         spanned.retain(|token| !matches!(token.token, Token::Whitespace(_)));
@@ -40,13 +40,6 @@ impl ByPosition {
             ByPosition::Shown
         })
     }
-}
-
-/// A view's query, without the `*` around it that the view's own list of columns is kept as.
-pub fn as_written(query: &str) -> &str {
-    let written = query.strip_prefix("SELECT * FROM (").and_then(|rest| rest.rsplit_once(") AS query ("));
-    let written = written.filter(|(_, columns)| columns.find(')') == Some(columns.len().saturating_sub(1)));
-    written.map_or(query, |(written, _)| written)
 }
 
 struct Tokens(Vec<Token>);

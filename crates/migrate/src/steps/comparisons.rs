@@ -7,13 +7,12 @@ use language::tokens::{is_word, raw_tokens};
 use language::{Command, Statement};
 use sqlparser::tokenizer::Token;
 
-use super::by_position::as_written;
 use crate::v1::{Body, Entry, Old};
 
 pub(super) fn refuse_by_place(entry: &mut Entry, _: &Old) -> Result<()> {
     if let Body::View(view) = &mut entry.body
         && view.refusal.is_none()
-        && picks_by_place(as_written(&view.query))
+        && picks_by_place(tables::View::as_written(&view.query))
     {
         let message = format!(
             "an earlier version made view \"{}\", and did not record the columns of its COMPARE",

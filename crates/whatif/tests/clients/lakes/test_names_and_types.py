@@ -175,7 +175,7 @@ class LaterColumns(lake.LakeTest):
     def test_a_view_goes_on_without_a_column_that_it_does_not_read(self):
         table = Iceberg(FOLDER, pa.table({"note": [1], "fee": [10], "rate": [3]}))
         self.attach("t", table)
-        self.run_sql("CREATE VIEW fees AS SELECT fee, count(*) FROM t GROUP BY 1")
+        self.run_sql("CREATE VIEW fees (fee, plans) AS SELECT fee, count(*) FROM t GROUP BY 1")
         needing = ["TABLE t", "SELECT b FROM t AS u (a, b)", "SELECT (SELECT note FROM t) FROM (SELECT 5 AS note) o"]
         needing.append("SELECT fee FROM t NATURAL JOIN (SELECT 5 AS note) o")
         for number, query in enumerate(needing):
@@ -240,7 +240,8 @@ class ParquetFiles(lake.LakeTest):
 
     def test_floats_stay_floats_beside_a_footer_without_a_range(self):
         floats = pa.table({"v": [float("inf")]})
-        for values, ty in (([], pa.int64()), ([None], pa.int64()), ([7], pa.int64()), ([None], pa.decimal128(9, 2))):
+        others = [([], pa.int64()), ([None], pa.int64()), ([7], pa.int64())]
+        for values, ty in (*others, ([None], pa.decimal128(9, 2)), ([8], pa.uint64())):
             folder = folder_of(pa.table({"v": pa.array(values, ty)}), floats, write_statistics=values != [7])
             self.run_sql(f"DROP TABLE IF EXISTS t; COPY t FROM '{folder}' (FORMAT parquet, INFER)")
             self.assertEqual(self.rows("SELECT max(v) FROM t"), [(float("inf"),)])
@@ -273,6 +274,13 @@ class ParquetFiles(lake.LakeTest):
         right = [(110 - 2 * fee, fee) for fee in range(5)] + [(7, 9)]
         self.assert_both_give(folder, "SELECT id, fee FROM {} ORDER BY fee", right)
         self.assert_both_give(folder, "SELECT count(*) FROM {} WHERE id = 104", [(1,)])
+
+    def test_such_an_index_does_not_count_in_files_that_were_partitioned_since(self):
+        index = {"kind": "range", "name": "id", "start": 101, "stop": 102, "step": 1}
+        notes = {"index_columns": [index], "columns": [{"name": "month"}, {"name": "fee"}]}
+        rows = pa.table({"month": [1, 2], "fee": [10, 30]}, metadata={"pandas": json.dumps(notes)})
+        self.attach("t", Parquet(FOLDER, rows, "month"))
+        self.assert_fails("SELECT id FROM t", "42703")
 
 
 class Folders(lake.LakeTest):
