@@ -11,7 +11,7 @@ Found by: a tester (a model) of the workbench
 | For a user who has only the capture, every quantity's lever was a percentage. Its kind is guessed from the column's bounds, which she is not told. | Without bounds nothing is guessed: the lever has both fields. |
 | Ids were summed as amounts. | A stored integer that is named as an id is no measure. |
 | An empty total read "null". | It reads "none". |
-| A filter lacked the values that only the scenario makes. | It lists those of both sides. |
+| A filter lacked the values that only the scenario makes. | One on a key lists those of both sides. |
 | Ticks carried into the next capture, and "Pick by" alone made no lever. | They are cleared, and the form says what is missing. |
 | "Failed to fetch" outlasted a retry. | A retry asks again for all that has failed. |
 | With one node of three dead, "Losses survived" read 1. | It reads "unknown" unless the cluster is whole. |

@@ -194,15 +194,18 @@ fn check_may_create(call: &Call, from: &Making, or_replace: bool, current: Optio
     }
 }
 
-/// Whether a capture has, since it was the `old` one, come to a version of one of these tables that may be a later one.
+/// Whether a capture may, since it was the `old` one, have got later rows than these tables give.
 fn has_passed(current: &Entry, old: Option<&Entry>, tables: &[PinnedTable]) -> bool {
-    let [now, before] =
-        [Some(current), old].map(|entry| entry.and_then(Entry::origin).map_or(&[][..], |it| &it.tables));
+    let (Some(now), before) = (current.origin(), old.and_then(Entry::origin)) else { return false };
+    // Views have no versions to compare.
+    let has_other_views = now.over_tables != now.definition
+        && before.is_none_or(|before| before.captured_at != now.captured_at && before.over_tables != now.over_tables);
     let reaches = |a: &PinnedTable, b: &PinnedTable| a.id == b.id && a.in_lake == b.in_lake && a.number >= b.number;
-    now.iter().any(|theirs| {
+    let is_later = |theirs: &PinnedTable| {
         tables.iter().any(|ours| ours.id == theirs.id || ours.name == theirs.name)
-            && !before.iter().chain(tables).any(|known| reaches(known, theirs))
-    })
+            && !before.iter().flat_map(|before| &before.tables).chain(tables).any(|known| reaches(known, theirs))
+    };
+    has_other_views || now.tables.iter().any(is_later)
 }
 
 /// The current entry, if it has the content from which the statement has worked.

@@ -80,6 +80,17 @@ const RETRY = "retry";
 /** Asks every question again that has failed, since one cause fails them together. */
 const retry = () => dispatchEvent(new Event(RETRY));
 
+/** Counts the retries that came while a question had failed. */
+export function useTries(hasFailed) {
+  const [tries, setTries] = useState(0);
+  useLayoutEffect(() => {
+    const count = () => hasFailed && setTries((last) => last + 1);
+    addEventListener(RETRY, count);
+    return () => removeEventListener(RETRY, count);
+  }, [hasFailed]);
+  return tries;
+}
+
 /**
  * The latest outcome of `question.sql`, which runs again when it or `round` changes. The outcome has the question that it
  * answers, so figures are never drawn under a newer question's headings. One request is out at a time and then only the
@@ -87,7 +98,7 @@ const retry = () => dispatchEvent(new Event(RETRY));
  */
 export function useAnswer(question, round = 0) {
   const [outcome, setOutcome] = useState({});
-  const [tries, setTries] = useState(0);
+  const tries = useTries(Boolean(outcome.error));
   const state = useRef({ wanted: null, running: null }).current;
   async function catchUp() {
     while (state.wanted) {
@@ -110,11 +121,6 @@ export function useAnswer(question, round = 0) {
     if (!state.running) catchUp();
   }, [question?.sql, round, tries]);
   useEffect(() => () => ((state.wanted = null), state.running?.control.abort()), []);
-  useLayoutEffect(() => {
-    const askAgain = () => outcome.error && setTries((count) => count + 1);
-    addEventListener(RETRY, askAgain);
-    return () => removeEventListener(RETRY, askAgain);
-  }, [outcome.error]);
   function cancel() {
     state.wanted = null;
     state.running?.control.abort();

@@ -81,7 +81,11 @@ function Described({ capture, catalog, reload }) {
   const round = capture.version + catalog.scenarios.map((own) => own.statements);
   const sides = [...new Set([capture.relation, under(capture, statements)])].map((side) => `SELECT * FROM ${side}`);
   const home = { relation: `(${sides.join(" UNION ALL ")}) AS sides` };
-  const filterable = capture.columns.map((column) => ({ ...column, home, captured_at: round }));
+  const filterable = capture.columns.map((column) => ({
+    ...column,
+    home: column.role === "key" ? home : capture,
+    captured_at: round,
+  }));
   const { obstacle: unfiltered, ...filtered } = useFiltering(draft.filters ?? [], capture, statements, round);
   const scope = {
     capture,

@@ -1,5 +1,5 @@
 // The scenario's steps, each with what the server says of it: the rows that it touches, its error, or that it is rerun.
-import { NO_IMPACT, run, useAction, useSettled } from "../api.js";
+import { NO_IMPACT, run, useAction, useSettled, useTries } from "../api.js";
 import { grouped } from "../decimal.js";
 import { Editor } from "../editor.js";
 import { Busy, Copy, Problem, Select, named } from "../parts.js";
@@ -22,6 +22,7 @@ function useReports(statements, capture, round) {
   const wanted = JSON.stringify([statements, round]);
   const settled = useSettled(wanted);
   const [known, setKnown] = useState({ reports: [] });
+  const tries = useTries(known.reports.some(({ error }) => error));
   async function ask(signal) {
     const [asked] = JSON.parse(settled);
     const reports = [];
@@ -45,7 +46,7 @@ function useReports(statements, capture, round) {
     const control = new AbortController();
     ask(control.signal);
     return () => control.abort();
-  }, [settled]);
+  }, [settled, tries]);
   return { reports: known.reports, isStale: known.asked !== wanted };
 }
 

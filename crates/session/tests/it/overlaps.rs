@@ -149,6 +149,9 @@ async fn no_capture_goes_back_to_rows_that_were_refreshed_or_purged_away() {
         check_pairs(SET_UP, slow, &[(&inserted, true), (&swapped, true), (&erased, true)]).await;
         check_pairs(&format!("{SET_UP}; DROP CAPTURE s.c"), slow, &[(&erased, true)]).await;
     }
+    let through = REPLACE.replace("s.t", "s.w");
+    let narrowed = "CREATE OR REPLACE VIEW s.w AS SELECT a FROM s.t WHERE a > 1; REFRESH CAPTURE s.c";
+    check_pairs(&format!("{SET_UP}; CREATE VIEW s.w AS TABLE s.t; {through}"), &through, &[(narrowed, true)]).await;
 }
 
 #[tokio::test]

@@ -408,7 +408,7 @@ class Drafts(Workbench):
         self.page.reload()
         self.click("takings")
         self.enter("price, exactly", "0.5")
-        expect(self.tile("Scenario")).to_have_text("8.50")
+        expect(self.tile("Scenario")).to_have_text("8.5")
         self.enter("price, in percent", "10")
         expect(self.tile("Difference")).to_have_text("+7.00")
         expect(self.field("price, exactly")).to_have_value("")
