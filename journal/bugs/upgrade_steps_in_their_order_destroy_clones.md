@@ -8,7 +8,7 @@ Found by: a tester (a model) of upgrades
 
 **Cause.** The changelog's text, which was not yet released.
 
-**Fix.** Clones are protected first, by their owners. One in doubt is made again by `ALTER CAPTURE … ALLOW`, from its own versions, which the error's hint now names too.
+**Fix.** Schedules of clones end before the upgrade. Clones are then protected first, by their owners. One in doubt is made again by `ALTER CAPTURE … ALLOW`, from its own versions, which the error's hint now names too.
 
 **Test.** `a_clone_is_protected_and_made_again_without_a_change_to_its_figures_or_holders` in `session/tests/it/overlaps.rs` takes the steps. It cannot fail for the old text.
 

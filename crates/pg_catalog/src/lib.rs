@@ -31,7 +31,9 @@ use tables::Entry;
 
 use crate::given::Given;
 use crate::interpreter::Compiler;
-pub use crate::mention::{Mention, blame, mention, needs_column_types, needs_pending_users, needs_sessions};
+pub use crate::mention::{
+    Mention, blame, mention, needs_column_types, needs_pending_users, needs_sessions, reads_entries,
+};
 pub use crate::types::{PgType, modifier_of};
 
 /// The interpreter recurses over a query. Only the part that is used takes memory.

@@ -15,6 +15,9 @@ const KEYWORD_FUNCTIONS: [&str; 6] =
 /// The others, besides those whose names begin with one of the [`PREFIXES`].
 const FUNCTIONS: &str = "col_description current_database current_schemas current_setting format_type obj_description \
     set_config shobj_description version";
+/// Those that tell nothing of any relation or schema.
+const BLIND_FUNCTIONS: &str = "current_catalog current_database current_role current_setting current_user pg_backend_pid \
+    pg_cancel_backend pg_is_in_recovery pg_terminate_backend pg_typeof session_user set_config user version";
 const PREFIXES: [&str; 3] = ["pg_", "has_", "to_reg"];
 const SESSION_WORDS: [&str; 3] = ["pg_stat_activity", "pg_cancel_backend", "pg_terminate_backend"];
 
@@ -87,6 +90,21 @@ pub(crate) fn query_of(statement: &Statement) -> Option<&Select> {
         | Command::CopyTo(CopyTo { what_if: None, path: None, select, .. }) => Some(select),
         _ => None,
     }
+}
+
+/// Whether its answer may depend on the relations or schemas that exist.
+pub fn reads_entries(statement: &Statement) -> bool {
+    let look = |expr: &Expr| {
+        let name = match expr {
+            Expr::Function(call) => Name::of_relation(&call.name).text,
+            Expr::Identifier(word) => word.value.clone(),
+            _ => String::new(),
+        };
+        let is_blind = BLIND_FUNCTIONS.split_whitespace().any(|blind| blind == name.trim_start_matches("pg_catalog."));
+        if is_servers(expr) && !is_blind { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    };
+    mention(statement) == Mention::Relations
+        || query_of(statement).is_some_and(|select| visit_expressions(&*select.tree(), look).is_break())
 }
 
 /// Whether the query needs to know the cluster's sessions, which costs a message to every node.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cluster::Cluster;
 use exact::{Error, Result};
 use language::{Argument, Command, Format, Statement};
-use pg_catalog::{Answer, Effect, ListedSession, Mention, PgType, Purpose, Surroundings};
+use pg_catalog::{Answer, Effect, ListedSession, PgType, Purpose, Surroundings};
 use scheduler::{Account, Queue};
 use session::{Notices, Outcome, Session};
 
@@ -110,7 +110,7 @@ impl Inquiry<'_> {
         if session.setting("datestyle")?.contains("DMY") {
             self.check_no_ordered_date()?;
         }
-        if pg_catalog::mention(statement) == Mention::Relations {
+        if pg_catalog::reads_entries(statement) {
             session.note_listing().await?;
         }
         // First, so that a user who is not pending is shown with every earlier change.

@@ -130,6 +130,10 @@ fn pg_catalog_takes_part_in_transactions() {
         ("SELECT count(*) FROM pg_class", "CREATE VIEW v AS SELECT 1", Some("40001")),
         ("SELECT count(*) FROM pg_class", "INSERT INTO t VALUES (1)", None),
         ("SELECT version()", "DROP VIEW v", None),
+        ("SELECT has_table_privilege('ada', 't', 'SELECT')", "GRANT SELECT ON t TO ada", Some("40001")),
+        ("SELECT obj_description('t'::regclass)", "COMMENT ON TABLE t IS 'sales'", Some("40001")),
+        ("SELECT to_regclass('u')", "CREATE TABLE u (a integer)", Some("40001")),
+        ("SELECT current_user, current_setting('search_path')", "DROP TABLE u", None),
     ] {
         ann.execute(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {read}; INSERT INTO log VALUES (1)")).unwrap();
         bob.execute(change).unwrap();
