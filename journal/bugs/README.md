@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 816 are mended, and 54 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 816 are mended, and 57 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -21,6 +21,7 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
+| [If a firewall closes only a voter's client port, every write takes ten seconds, and health is well](every_write_waits_for_a_voter_whose_port_is_closed.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
@@ -33,8 +34,10 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [A disk or link that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
+| [Writes crawl while the links between two zones of three lose packets](writes_crawl_between_two_lossy_zones.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
+| [A node that has stepped aside for its lossy links still holds up the writes to a table that its own clients write](writes_wait_for_the_commit_of_a_lossy_node.md) | faults |
 | [After the upgrade from 0.4, a capture over pandas' periods fails with an error that names no remedy](capture_of_pandas_periods_is_not_rerun_after_the_upgrade.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |

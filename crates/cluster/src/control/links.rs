@@ -95,13 +95,14 @@ async fn call(record: &Mutex<Record>, address: Option<&str>, peers: &Arc<Peers>)
     }
 }
 
-/// The next nodes of its group that are up, in other zones if there are zones.
+/// The next nodes of its group that are up, those of other zones first.
 fn neighbours(map: &Map, me: NodeId) -> Vec<NodeId> {
     let mut nodes = map.group(map.members[&me].group, me);
     let mut links = BTreeMap::<&str, usize>::new();
     let mut has_room = |zone| *links.entry(zone).and_modify(|links| *links += 1).or_insert(1) <= LINKS_TO_A_ZONE_MAX;
     nodes.retain(|node| *node != me && map.members[node].is_up());
-    nodes.retain(|node| map.zone(*node).is_none_or(|zone| Some(zone) != map.zone(me) && has_room(zone)));
+    nodes.retain(|node| map.zone(*node).is_none_or(&mut has_room));
+    nodes.sort_by_key(|node| map.zone(*node) == map.zone(me));
     nodes
 }
 
@@ -124,5 +125,15 @@ mod tests {
         assert!(are_lossy([&lossy, &lossy, &lossy, "..."]));
         assert!(!are_lossy([&lossy, &lossy, &hiccups, "...!..."]));
         assert!(are_lossy([&*format!("{lossy}....."); LINKS]) && !are_lossy([&*format!("{lossy}............"); LINKS]));
+    }
+
+    #[test]
+    fn a_node_has_four_links_and_at_most_two_to_a_zone() {
+        for (zones, expected) in [("abcabcabc", [1, 2, 4, 5]), ("ababab", [1, 3, 2, 4]), ("aaabc", [3, 4, 1, 2])] {
+            let mut map = Map::found(1, 1);
+            (0..zones.len()).for_each(|node| map.admit(node.to_string(), String::new()));
+            map.set_zones(|member| Some(zones.get(member.address.parse().unwrap()..)?.get(..1)));
+            assert_eq!(neighbours(&map, 0).get(..LINKS), Some(&expected[..]), "{zones}");
+        }
     }
 }
