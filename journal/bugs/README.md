@@ -827,6 +827,7 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [Ordinary CSV files were refused, and their errors named no cause](ordinary_csv_files_are_refused.md) |  |
 | [A capture that version 0.2.1 made with gates was doubted, since gates are now put elsewhere](other_gates_put_a_capture_in_doubt.md) |  |
 | [Of two replacements of a new name that overlap, the later breaks the views over the earlier](overlapping_replace_cuts_a_view_off_its_capture.md) |  |
+| [`SET $p` was refused before a statement whose question reads no capture with `$p`](parameter_is_refused_before_a_statements_question.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
 | [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) |  |
 | [Two plain `COPY`s of one file conflict, if `NEW_FILES` has ever taken a file of that name](plain_loads_conflict_over_a_file_that_once_was_new.md) |  |

@@ -79,6 +79,8 @@ pub struct Step {
 pub(crate) enum Origin {
     /// In the client's statement.
     Sent,
+    /// In the statement around a question, which checks it.
+    Around,
     /// In a string, to which its positions refer.
     Quoted,
     /// In this named scenario. Its `position` is then that of the name, and others mean nothing.

@@ -95,6 +95,14 @@ impl WhatIf {
         WhatIf(self.0.iter().map(|step| Arc::new(Step { inputs: step.point(point), ..Step::clone(step) })).collect())
     }
 
+    /// For a question that is asked under them. It need not read the captures whose parameters they set.
+    pub fn around_a_question(mut self) -> WhatIf {
+        for step in self.0.iter_mut().filter(|step| step.needs_its_parameter()) {
+            Arc::make_mut(step).origin = Origin::Around;
+        }
+        self
+    }
+
     /// Whether the statement at this place sets a parameter that a later one sets again.
     pub fn is_overridden(&self, place: usize) -> bool {
         let step = &self.0[place];
@@ -146,8 +154,7 @@ impl WhatIf {
     /// Refuses a `SET` of a parameter that none of these captures has. A named scenario serves many captures, so its
     /// statements were checked only when it was made. An input may set a parameter for only one of a sweep's questions.
     pub fn check_parameters(&self, asked: &[&Declaration]) -> Result<()> {
-        let mut own =
-            self.0.iter().filter(|step| step.is_setting() && matches!(step.origin, Origin::Sent | Origin::Quoted));
+        let mut own = self.0.iter().filter(|step| step.needs_its_parameter());
         let Some(step) = own.find(|step| !asked.iter().any(|declaration| step.is_known_to(declaration))) else {
             return Ok(());
         };
@@ -178,6 +185,11 @@ impl Step {
     /// Whether it is a `SET`, whose target is a parameter and not a table.
     pub fn is_setting(&self) -> bool {
         matches!(self.verb, Verb::Set(_))
+    }
+
+    /// Whether it is a `SET` that fails unless some capture that is asked has its parameter.
+    pub fn needs_its_parameter(&self) -> bool {
+        self.is_setting() && matches!(self.origin, Origin::Sent | Origin::Quoted)
     }
 
     /// The parameter that it sets, if it is a `SET`.
@@ -282,7 +294,7 @@ impl Step {
     /// Points an error in it at something that the client has sent.
     pub fn blame(&self, error: Error) -> Error {
         match &self.origin {
-            Origin::Sent | Origin::Input => error.at(self.position),
+            Origin::Sent | Origin::Around | Origin::Input => error.at(self.position),
             Origin::Quoted => Error { position: None, ..error },
             Origin::Scenario(name) => Error {
                 message: format!("{}, in scenario \"{name}\"", error.message),

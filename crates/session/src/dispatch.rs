@@ -229,6 +229,9 @@ async fn run_resolved(
         let texts = Vec::from_iter(texts);
         call.turn_to_pinned(&mut scope, &read, &texts).boxed().await?;
     }
+    if !matches!(statement.command, Command::CreateScenario(_)) {
+        questions::check_parameters(resolver, (&scope, &what_if, &inner), &mentioned, depth).boxed().await?;
+    }
     for question in inner.iter().filter(|question| !question.is_repeated) {
         let beside = (!mentioned.contains(&question.name))
             .then(|| Box::new(call.beside(&scope, &scope.under_question(&question.name, &what_if, &mentioned))));

@@ -54,7 +54,7 @@ impl Question {
     pub fn under(&self, around: &WhatIf, point: &[Coordinate]) -> Statement {
         let mut statement = self.statement.clone();
         if Answer::is_question(&self.name) {
-            statement.command.put_under(&around.at(point));
+            statement.command.put_under(&around.at(point).around_a_question());
         }
         statement
     }
@@ -166,6 +166,24 @@ fn reads_input(command: &Command, own: &WhatIf, scope: &Scope, input: &str) -> b
     is_asked
         || own.steps().iter().any(|step| step.reads_input(input))
         || scope.answers.values().any(|(_, call)| explore::call_reads_input(call, input))
+}
+
+/// Refuses a `SET` that no capture knows: neither one of the `mentioned`, nor one that a statement or a question reads.
+pub(crate) async fn check_parameters(
+    resolver: Resolver<'_>,
+    (scope, what_if, inner): (&Scope, &WhatIf, &[Question]),
+    mentioned: &BTreeSet<String>,
+    depth: usize,
+) -> Result<()> {
+    if inner.is_empty() || !what_if.steps().iter().any(|step| step.needs_its_parameter()) {
+        return Ok(());
+    }
+    let read = what_if.names_read(mentioned.clone());
+    let mut known = declarations(scope, &read)?;
+    for question in inner.iter().filter(|it| Answer::is_question(&it.name) && read.contains(&it.name)) {
+        known.extend(question.reach(resolver, &[], depth).await?.declarations);
+    }
+    what_if.check_parameters(&Vec::from_iter(&known))
 }
 
 /// Gives the scope the columns of the questions that are asked once.

@@ -149,13 +149,13 @@ fn may_be_passed_over(scope: &Scope, names: &BTreeSet<String>, step: &language::
 }
 
 /// Refuses a `SET` that neither the captures among these `names` know, nor those that the scenario's subqueries read.
-/// A question in `FROM` is given the scenario too, and does that for itself.
+/// Beside a question that is left to the session, which knows what the question reads.
 fn check_parameters(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<()> {
-    if names.iter().any(|name| Answer::is_question(name)) {
+    let read = what_if.names_read(names.clone());
+    if read.iter().any(|name| Answer::is_question(name)) {
         return Ok(());
     }
-    let read = what_if.steps().iter().flat_map(|step| step.relations()).collect();
-    what_if.check_parameters(&[declarations(scope, names)?, declarations(scope, &read)?].concat())
+    what_if.check_parameters(&declarations(scope, &read)?)
 }
 
 /// The names that must be looked up for a scenario, besides these `names` that its statement reads.

@@ -54,7 +54,6 @@ mod relaxed_sql;
 mod revocations;
 mod rights;
 mod secrets;
-mod seeds;
 mod shuffle;
 mod sources;
 mod time_zones;
@@ -70,3 +69,7 @@ mod wide_steps;
 mod writes;
 
 const WHATIF: &str = env!("CARGO_BIN_EXE_whatif");
+
+fn pick<T: Copy>(rng: &mut rand::rngs::StdRng, choices: &[T]) -> T {
+    *rand::seq::IndexedRandom::choose(choices, rng).unwrap()
+}

@@ -10,8 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::WHATIF;
-use crate::seeds::{pick, seeds};
+use crate::{WHATIF, pick};
 
 const SETUP: [&str; 5] = [
     "CREATE TABLE plans (note integer, plan_id integer, rate numeric(12,4), fee numeric(12,2));
@@ -134,7 +133,7 @@ fn a_question_is_the_same_however_it_is_asked() -> Result<()> {
         Ok(())
     };
     let failures =
-        Vec::from_iter(seeds(0..12).filter_map(|seed| Some(format!("seed {seed}: {:#}", check(seed).err()?))));
+        Vec::from_iter(oracle::seeds(0..12).filter_map(|seed| Some(format!("seed {seed}: {:#}", check(seed).err()?))));
     ensure!(failures.is_empty(), "{}", failures.join("\n\n"));
     Ok(())
 }

@@ -6,8 +6,7 @@ use oracle::Oracle;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::WHATIF;
-use crate::seeds::{pick, seeds};
+use crate::{WHATIF, pick};
 
 /// A call over `v`, and an array of the ids of the rows that it reads.
 fn random_call(rng: &mut StdRng) -> (String, String) {
@@ -58,7 +57,7 @@ fn sources_are_the_rows_that_windows_read() -> anyhow::Result<()> {
     let table = format!("CREATE TABLE t (id integer, k integer, day integer, v integer); INSERT INTO t VALUES {rows}");
     postgres.execute(&table)?;
     ours.execute(&table)?;
-    for seed in seeds(0..25) {
+    for seed in oracle::seeds(0..25) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (mut rows, mut pairs) = random_step(rng, "t");
         if rng.random_ratio(1, 3) {

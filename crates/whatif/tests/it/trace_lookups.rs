@@ -9,8 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::WHATIF;
-use crate::seeds::{pick, seeds};
+use crate::{WHATIF, pick};
 
 /// Each call has at most one plan.
 const TABLES: &str = "
@@ -41,7 +40,7 @@ fn counts_are_postgresqls_beside_lookups() -> anyhow::Result<()> {
     let (mut postgres, mut ours) = (Connection::to_oracle(&oracle)?, service.connect(0)?);
     postgres.execute(TABLES)?;
     ours.execute(TABLES)?;
-    for seed in seeds(0..30) {
+    for seed in oracle::seeds(0..30) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let count = rng.random_range(1..4);
         let mut filters = Vec::from_iter(FILTERS.choose_multiple(rng, count).map(|it| it.to_string()));
