@@ -18,6 +18,6 @@ The finished plan is pruned, and a column's error is raised only if the column i
 
 ## What remains
 
-- The table that a statement changes has the captured columns. So `INSERT INTO t SELECT * FROM t` drops the values for columns that were added at the end, which nothing can read.
-- A `LIMIT` over `SELECT *` breaks its ties by all columns, and so needs a new one.
+- An `INSERT` can fill a newer column only with that column's own values, as `INSERT INTO t SELECT * FROM t` does.
+- A question's own change to a column whose type is another today is refused.
 - Which of a renamed column's two names a statement means is still told by its words.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 816 are mended, and 57 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 828 are mended, and 57 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -169,12 +169,16 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) |  |
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
 | [After `DROP COLUMN`, a join's list of aliases went by the captured places](aliases_of_a_join_have_the_captured_places.md) |  |
+| [`ALLOW (SCENARIO name)` froze a default of `now()`](allow_scenario_freezes_a_parameters_default.md) |  |
 | [An analyst's `SEEK` over a question went by whole numbers](analysts_seek_over_a_question_goes_by_whole_numbers.md) |  |
+| [An unrelated capture's version reached a statement's question](another_captures_version_reaches_a_question.md) |  |
+| [`answer('…')` in `what_if()` read today's rows beside its twin in `FROM`](answer_call_in_what_if_reads_todays_table.md) |  |
 | [A question in `FROM` brought the session's scenario, though it read no capture](answer_takes_the_sessions_scenario_without_a_capture.md) | Under `SET scenario`, a question's names are looked up once more. |
 | [An array on `pg_catalog` was spelt in Arrow's way](array_on_pg_catalog_is_misspelt.md) |  |
 | [A parameter that is declared `text[]` is compared as one text](array_parameter_is_taken_for_a_text.md) | `SELECT $1` and `concat($1)` of an array gave its text as it was sent, and are refused now. Cast it to text. |
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
 | [An axis and a statement's question still read today's rows in two shapes](axis_and_question_still_read_todays_table.md) | `42P09` also comes if a statement's subquery reads a capture with another version of that table. |
+| [An axis read today's rows if the capture was asked by `why_not()` or `trace()`](axis_beside_why_not_or_trace_reads_todays_table.md) |  |
 | [A sweep's axis missed a column that was added since the capture](axis_misses_a_column_added_since_the_capture.md) | It goes by words, so another table's column of that name is refused too. |
 | [A backup has rows that were sent seconds after its `taken_at`](backup_has_rows_from_after_its_taken_at.md) | At times one more read of the catalog. |
 | [A `BACKUP` that fails with an error other than 40003 exists all the same](backup_that_failed_is_listed.md) |  |
@@ -262,6 +266,7 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [`INFER` loads the slot `2026-03-01 10:00-11:00` as an instant](infer_takes_a_time_slot_for_an_offset.md) | An instant west of Greenwich that is written with a space and without seconds is inferred as text. |
 | [An inferred scale rounded the next file](inferred_scale_rounds_later_files.md) |  |
 | [A sweep's statements took the values of an inner question's input](inner_question_takes_a_sweeps_input.md) | A copy of the statements for each question at each point. |
+| [After `ADD COLUMN`, a scenario's `INSERT` hid the errors of the new column's value](insert_drops_a_new_columns_errors.md) |  |
 | [A timestamp with a zone becomes a `timestamp` of local clocks, if Arrow wrote it for Spark](int96_with_a_zone_loses_its_instant.md) | An external table over such files gets `55000` for the column until `REFRESH COLUMNS`. Tables that `INFER` made keep their local clocks. |
 | [A capture that a crash interrupted was pushed out of `whatif.captures` by other people's conflicts](interrupted_capture_is_not_listed.md) | Nodes cache up to 512 failures. |
 | [After a crash in `REFRESH CAPTURE a, b`, only `a` is listed as failed](interrupted_refresh_of_two_reports_only_one.md) |  |
@@ -345,6 +350,7 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [A question in a view's `FROM` looked up its names each time that it was read](question_in_a_view_finds_its_tables_late.md) | A lasting view whose question names a temporary table is refused, as any other is. |
 | [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
 | [A question in `FROM` read what is stored in the place of a query of the `WITH` around it](question_in_from_overlooks_a_with.md) | Whoever meant what is stored has to write its schema. |
+| [A question's statements computed in a widened column's old type](question_rounds_to_a_widened_columns_old_type.md) |  |
 | [A rebuild of an empty table by `DELETE` and `COPY` beside a `NEW_FILES` load leaves each file in it twice](rebuild_of_an_empty_table_takes_files_twice.md) | A plain load in a transaction block gets `40001` if `NEW_FILES` has taken one of its files meanwhile. |
 | [After a clean stop that one of five nodes does not survive, `whatif cluster recover` says to drop intact tables](recover_says_to_drop_intact_tables.md) | The command waits for nodes that are joining. |
 | [A refresh after a reload counted a formerly heavy key's rows twice](refresh_after_a_reload_counts_a_formerly_heavy_key_twice.md) | The one refresh after such a reload exchanges rows, or starts afresh. |
@@ -413,6 +419,7 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [Spark's CSV loses rows where values end in a quote](sparks_csv_loses_rows_that_end_in_a_quote.md) |  |
 | [The error of a stable constant was missed where PostgreSQL computes it without a row](stable_constant_error_is_missed_without_rows.md) | A few more queries fail without a row where PostgreSQL answers, as they did in 0.2.2: 5 of 900 that were aimed at this. |
 | [`whatif.captures` called a capture fresh that the same transaction read stale](stale_is_not_of_the_snapshot.md) | A transaction that is open lists a capture that commits later as `running`. At first it did not list it at all, so one that it had seen running vanished. |
+| [A `*` of the table that a statement changes had the captured places](star_of_the_changed_table_has_the_captured_places.md) |  |
 | [A time zone in the start-up packet is ignored](start_up_time_zone_is_ignored.md) | Other clients that ask for a zone get `0A000`. |
 | [A subquery inside FROM failed on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | Only in a second try, which tests those conditions twice. |
 | [A key that holds another key's subquery was NULL in its own subtotals](subquery_key_inside_another_key.md) | A capture that was made of such a query before has to be refreshed. [Rarer forms still differ](key_that_is_shown_twice_has_other_subtotals.md). |
@@ -423,6 +430,7 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [`substr(text, $1)` with 3 looked for the pattern "3"](substr_takes_a_number_for_a_pattern.md) |  |
 | [A node whose machine had been suspended woke with a lease that seemed valid](suspended_machine_answers_the_old_way.md) | A forward jump of the wall clock costs one heartbeat. |
 | [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
+| [A sweep's point differed from its scenario, if a question read a capture and its table](sweep_point_differs_when_a_question_asks_a_capture.md) |  |
 | [A sweep over the places of round() rounded every point's result to those of the first](sweep_rounds_to_its_first_point.md) |  |
 | [A sweep's axis and a statement's question read a captured table as it was today](sweeps_axis_reads_todays_table.md) | Such a query cannot read a column that is newer than the capture, nor a lake's files that are gone. |
 | [A sweep's input did not set a parameter of a capture in a question](swept_parameter_misses_a_question_in_from.md) | A sweep resolves each of its questions once more, before its first point. |
@@ -585,6 +593,7 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [A `REVOKE` stops neither an open cursor nor an uncommitted write, if the table is dropped afterwards](drop_undoes_a_revoke_for_cursors_and_commits.md) | Work on a dropped table gets `42501` if its node had no lease at the drop, or has heard of 4 MiB of drops since. |
 | [An analyst filled the disk with captures that she had dropped](dropped_captures_fill_the_disk.md) | On a disk that is nearly full, a capture can [wait for a few seconds](capture_is_refused_just_after_a_drop.md) after another was dropped. Each capture of an analyst's reads the manifests that are superseded. |
 | [A user who had been dropped came back after a voter had stalled](dropped_user_comes_back.md) | One more transaction for each change of a user. |
+| [`ALLOW (SCENARIO name)` lifted a parameter's limit for a value that fails](failing_setting_lifts_a_parameters_limit.md) |  |
 | [A user without the table reads a chosen customer's total, if his id is a float, has a scale, or orders a window](float_key_or_window_order_singles_out_a_customer.md) | Under `ALL`, such a user can no longer set a fee that is carried along in a hidden `GROUP BY`, until the owner adds a line that names it. |
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |
 | [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
@@ -755,6 +764,7 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | Bug | What the fix costs |
 |---|---|
 | [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
+| [After `ADD COLUMN`, a `*` under a sort or a window was refused](add_column_stops_a_star_under_a_sort_or_window.md) |  |
 | [After `ADD COLUMN`, an axis was refused beside a named scenario](add_column_stops_sweeps_beside_a_named_scenario.md) |  |
 | [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) |  |
 | [An archive on S3 takes objects in deeper folders for its own files](archive_on_s3_lists_what_lies_deeper.md) |  |
@@ -859,6 +869,7 @@ Each has a page: how it showed, its cause, its fix and its test. 816 are mended,
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |
 | [A new cluster waits for `cluster init` if a seed is spelt otherwise than its `--peer`](seeds_by_host_name_no_longer_found_a_cluster.md) |  |
+| [`SEEK` failed at a value that it had passed over](seek_fails_at_a_value_that_it_passed_over.md) |  |
 | [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
 | [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |

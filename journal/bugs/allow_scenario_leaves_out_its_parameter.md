@@ -8,7 +8,7 @@ Found by: a tester (a model) of questions
 
 **Cause.** `lines_needed` in `capture/src/scenarios.rs` passes over statements that have no table.
 
-**Fix.** The parameter's list or range is widened to have the value, and the notice tells the new line. A value that comes from a subquery or an input lifts the limit. An older capture gets it by `ALTER CAPTURE … ALLOW (SCENARIO name)`.
+**Fix.** The parameter's list or range is widened to have the value, and the notice tells the new line. A value that comes from a subquery or an input widens nothing. An older capture gets it by `ALTER CAPTURE … ALLOW (SCENARIO name)`.
 
 **Test.** `golden/allowed_scenario_sets_a_parameter.slt`.
 

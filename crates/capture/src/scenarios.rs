@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use itertools::Itertools;
-use language::{Class, Command, CreateScenario, Declaration, Mention, Name, Statement, Step, WhatIf};
+use language::{Class, Command, CreateCapture, CreateScenario, Declaration, Mention, Name, Statement, WhatIf};
 use statement::{Call, Scope};
 use tables::{Binding, Body, Entry, Kind, NamedScenario, Publication, Transaction, unknown};
 
@@ -89,7 +89,7 @@ async fn bind(call: &Call, what_if: &WhatIf, text: String, before: &[Binding]) -
 pub(crate) async fn lines_needed(
     call: &Call,
     names: &[Name],
-    mut declaration: Declaration,
+    (mut create, declaration): (CreateCapture, Declaration),
     reads: impl Fn(&Entry) -> bool,
 ) -> Result<Vec<String>> {
     let (transaction, mut all) = (&call.transaction, vec![]);
@@ -99,7 +99,13 @@ pub(crate) async fn lines_needed(
         used.iter().try_for_each(|scenario| call.user.check(Some(language::Privilege::Usage), scenario))?;
         for step in what_if.steps() {
             let Some(target) = step.table() else {
-                lines.extend(admit_setting(call, step, &mut declaration));
+                // Only a constant widens what the owner has written.
+                if let Ok(Some((place, value))) = call.binder(&Scope::default()).setting(step, &declaration)
+                    && let Some(line) = create.line_admitting(&declaration.parameters[place], &value)
+                {
+                    create = create.allowing(std::slice::from_ref(&line))?;
+                    lines.push(line);
+                }
                 continue;
             };
             let (now, as_written) = match transaction.reference(&target.text).await? {
@@ -121,17 +127,6 @@ pub(crate) async fn lines_needed(
         all.extend(lines);
     }
     Ok(all)
-}
-
-/// Gives the parameter's new line, if the value that the step sets it to may have been outside its domain.
-fn admit_setting(call: &Call, step: &Step, declaration: &mut Declaration) -> Option<String> {
-    let place = declaration.parameters.iter().position(|parameter| step.parameter() == Some(&parameter.name))?;
-    // It has no value yet if it reads a subquery or a sweep's input.
-    let value = call.binder(&Scope::default()).setting(step, declaration).ok().flatten().map(|(_, value)| value);
-    let parameter = &mut declaration.parameters[place];
-    let before = parameter.domain.clone();
-    parameter.admit(value);
-    (parameter.domain != before).then(|| parameter.line())
 }
 
 /// The statements, with the named scenarios among them written out. Those are added to the `used`.

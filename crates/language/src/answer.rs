@@ -60,7 +60,8 @@ impl Answer {
 
     fn called(function: &str, texts: &[Option<String>], qualifier: Option<Qualifier>) -> Result<Answer> {
         let statements = |rest: &[Option<String>]| {
-            quoted::what_if(rest.iter().flatten().next().map_or("", String::as_str), qualifier)
+            let [statements, capture] = [rest, texts].map(|all| all.iter().flatten().next().map_or("", String::as_str));
+            quoted::what_if(statements, capture, qualifier)
         };
         let condition = |text: &Option<String>| quoted::condition(text.as_deref().unwrap_or("true"), qualifier);
         Ok(match (function, texts) {

@@ -101,33 +101,6 @@ impl Domain {
     }
 }
 
-impl Parameter {
-    /// Widens its domain as little as it takes to have this value, or without one, any.
-    pub fn admit(&mut self, value: Option<Value>) {
-        self.domain = match (self.domain.clone(), value) {
-            (domain, Some(value)) if domain.contains(&value) => domain,
-            (Domain::List(members), Some(value)) => Domain::List([members, vec![value]].concat()),
-            (Domain::Between(low, high), Some(value)) if !value.is_null() => match value.compare(&low).is_lt() {
-                true => Domain::Between(value, high),
-                false => Domain::Between(low, value),
-            },
-            _ => Domain::Any,
-        };
-    }
-
-    /// The line of `ALLOW` that declares it.
-    pub fn line(&self) -> String {
-        let sql = |value: &Value| value.to_sql(self.ty);
-        let domain = match &self.domain {
-            Domain::Any => String::new(),
-            Domain::List(members) => format!(" IN ({})", members.iter().map(sql).join(", ")),
-            Domain::Between(low, high) => format!(" BETWEEN {} AND {}", sql(low), sql(high)),
-        };
-        let ty = self.max_chars.map_or_else(|| self.ty.to_string(), |chars| format!("varchar({chars})"));
-        format!("SET ${} {ty} DEFAULT {}{domain}", self.name, sql(&self.default))
-    }
-}
-
 impl Class {
     /// The class without a scope whose statements `read` these columns, or any. Its text leaves out the domains.
     pub fn of(table: &Table, action: Action, read: Option<&BTreeSet<usize>>) -> Class {

@@ -545,6 +545,21 @@ impl CreateCapture {
         Ok(CreateCapture { allow: CreateCapture::parse(&self.definition_with(&all))?.allow, ..self.clone() })
     }
 
+    /// The line of one of its parameters, widened to have this value. Absent if it has it, or if a range would have to have NULL.
+    pub fn line_admitting(&self, parameter: &crate::Parameter, value: &exact::Value) -> Option<String> {
+        let is_range = matches!(parameter.domain, crate::Domain::Between(..));
+        if parameter.domain.contains(value) || (is_range && value.is_null()) {
+            return None;
+        }
+        let declares =
+            |line: &&String| crate::parse::parameter_declared(line).is_some_and(|name| name == parameter.name);
+        crate::parse::parameter_admitting(
+            self.allow.lines.iter().find(declares)?,
+            &value.to_sql(parameter.ty),
+            is_range,
+        )
+    }
+
     /// Whether a line lists this column of the table in its `SET`, or without a column, is an `INSERT INTO` it. `ALL` and `SET *` name nothing.
     pub fn names(&self, table: &str, column: Option<&str>) -> bool {
         use crate::syntax::ActionLine::{Insert, Update};

@@ -96,11 +96,12 @@ impl WhatIf {
     }
 
     /// For a question that is asked under them. It need not read the captures whose parameters they set.
-    pub fn around_a_question(mut self) -> WhatIf {
-        for step in self.0.iter_mut().filter(|step| step.needs_its_parameter()) {
-            Arc::make_mut(step).origin = Origin::Around;
-        }
-        self
+    pub fn around_a_question(&self) -> WhatIf {
+        let checked = |step: &Arc<Step>| match step.needs_its_parameter() {
+            true => Arc::new(Step { origin: Origin::Around, ..Step::clone(step) }),
+            false => step.clone(),
+        };
+        WhatIf(self.0.iter().map(checked).collect())
     }
 
     /// Whether the statement at this place sets a parameter that a later one sets again.

@@ -210,6 +210,13 @@ pub(crate) async fn describe_repeated(
     let Command::Explore { how, select, .. } = &statement.command else { return Ok(()) };
     let inputs = Vec::from_iter(how.axes().iter().map(|axis| axis.name.text.as_str()));
     let at_baseline = BTreeSet::from_iter(how.queries().flat_map(Select::relations));
+    for question in inner.iter().filter(|it| how.queries().next().is_some() && !Answer::is_question(&it.name)) {
+        if let Command::WhyNot { capture, .. } = &question.statement.command
+            && let Some(found) = resolver.transaction.find(&capture.text).await?
+        {
+            scope.explained.insert(question.name.clone(), found);
+        }
+    }
     let mut at_points = vec![];
     for question in inner.iter().filter(|question| question.is_repeated) {
         if !inputs.is_empty() {

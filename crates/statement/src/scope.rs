@@ -30,6 +30,8 @@ pub struct Scope {
     pub results: BTreeMap<String, ResultShape>,
     /// Of the questions that a sweep or a search asks at each of its points.
     pub reaches: BTreeMap<String, Arc<Reach>>,
+    /// The capture of each call of `why_not` and `trace`.
+    pub explained: BTreeMap<String, Found>,
     /// The tables of which `stored` has a version that a capture has pinned.
     pub pinned: BTreeMap<String, Pinned>,
 }
@@ -118,12 +120,39 @@ impl Scope {
         self.stored.get(name).is_some_and(|found| found.entry.kind() == Kind::Capture)
     }
 
-    /// The captures among these names, and those that the questions among them are known to reach.
+    /// These names, and the tables and captures that are read by those statements which can affect them.
+    pub fn names_needed(&self, what_if: &WhatIf, mut names: BTreeSet<String>) -> BTreeSet<String> {
+        for step in what_if.steps().iter().rev().filter(|step| step.is_joined) {
+            let table = self.name_now(&step.target.text);
+            let has_it = |capture: &Found| match self.renamed.get(&capture.entry.table.name) {
+                Some(renamed) => renamed.captured_names.contains_key(&step.target.text),
+                None => capture.entry.origin().is_some_and(|origin| origin.tables.iter().any(|own| own.name == table)),
+            };
+            let mut reached = names.iter().filter_map(|name| self.reaches.get(name)).flat_map(|it| &it.declarations);
+            if step.is_setting()
+                || names.contains(table)
+                || self.captures_among(&names).iter().any(has_it)
+                || reached.any(|declaration| step.is_known_to(declaration))
+            {
+                names.extend(step.relations().into_iter().filter(|name| !Answer::is_call(name)));
+            }
+        }
+        names
+    }
+
+    /// The same as [`Scope::captures_among`], with those that the calls' own statements need.
     pub fn captures_read(&self, names: &BTreeSet<String>) -> Vec<Found> {
         let names = names.iter().fold(names.clone(), |all, name| match self.answers.get(name) {
-            Some((_, Answer::WhatIf { what_if, .. } | Answer::Sources { what_if, .. })) => what_if.names_read(all),
+            Some((_, Answer::WhatIf { what_if, .. } | Answer::Sources { what_if, .. })) => {
+                &all | &self.names_needed(what_if, [name.clone()].into())
+            }
             _ => all,
         });
+        self.captures_among(&names)
+    }
+
+    /// The captures among these names, and those that the questions among them are known to reach.
+    fn captures_among(&self, names: &BTreeSet<String>) -> Vec<Found> {
         let called = names.iter().filter_map(|name| match &self.answers.get(name)?.1 {
             Answer::WhatIf { capture, .. } | Answer::Sources { capture, .. } => Some(&capture.text),
             Answer::Statement(_) => None,
@@ -142,22 +171,32 @@ impl Scope {
             _ => false,
         });
         let calls = BTreeSet::from_iter(calls.cloned());
-        if calls.is_empty() || asks(around) { around.names_read(mentioned.clone()) } else { calls }
+        if calls.is_empty() || asks(around) { self.names_needed(around, mentioned.clone()) } else { calls }
     }
 
-    /// Fails if an `INSERT` that fills columns by their places would fill others in a pinned version than today.
+    /// Fails if an `INSERT` that fills columns by their places would fill others in a pinned version than today, or if a change
+    /// would compute in a type that a column no longer has.
     pub fn check_places(&self, step: &Step) -> Result<()> {
         let name = self.name_now(&step.target.text);
         let Some(pinned) = self.pinned.get(&step.target.text) else { return Ok(()) };
         let width = self.stored[name].entry.table.columns.len();
+        let own = language::Relations::relation(self, &step.target.text).map_or(&[][..], |table| &table.columns);
+        let is_retyped = |column: &Shown| own.iter().any(|old| old.name == column.name && old.ty != column.ty);
+        let words = language::identifiers(&step.in_statement());
         let stays = |(at, column): (usize, &Shown)| column.position.as_ref().map_or(at >= width, |own| *own == at);
-        if pinned.shown.iter().take(step.columns_taken()).enumerate().all(stays) {
+        if pinned.shown.iter().take(step.columns_taken()).enumerate().all(stays)
+            && !pinned
+                .shown
+                .iter()
+                .enumerate()
+                .any(|(at, column)| is_retyped(column) && (at < step.columns_taken() || words.contains(&column.name)))
+        {
             return Ok(());
         }
         let capture = &pinned.capture.entry.table.name;
         let message = format!("the columns of \"{name}\" have other places or types than in capture \"{capture}\"");
         Err(Error::new(Code::AMBIGUOUS_COLUMN, message)
-            .with_hint("List the columns in the INSERT, or REFRESH CAPTURE."))
+            .with_hint("Send REFRESH CAPTURE. If only places have changed, list the columns in the INSERT."))
     }
 
     /// What the name stands for, which must be of this kind.

@@ -55,7 +55,8 @@ pub async fn create(
         // As it was sent, for the positions of its errors.
         let declaration = bind(call, scope, create, &now(call))?.declaration;
         let reads = |table: &Entry| scope.stored.contains_key(&table.table.name);
-        let lines = crate::scenarios::lines_needed(call, create.scenarios(), declaration, reads).await?;
+        let lines =
+            crate::scenarios::lines_needed(call, create.scenarios(), (create.clone(), declaration), reads).await?;
         return Box::pin(self::create(call, scope, &create.allowing(&lines)?, &written.allowing(&lines)?)).await;
     } else if create.explain {
         let definition = bind(call, scope, create, &now(call))?;

@@ -147,7 +147,7 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
         check_names_are_as_captured(call, origin, alter).await?;
         let so_far =
             bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
-        needed = crate::scenarios::lines_needed(call, &alter.scenarios, so_far.declaration, reads).await?;
+        needed = crate::scenarios::lines_needed(call, &alter.scenarios, (create, so_far.declaration), reads).await?;
     }
     let alter = &AlterCapture { lines: [&alter.lines[..], &needed].concat(), ..alter.clone() };
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;

@@ -219,7 +219,7 @@ impl Subject {
     async fn in_statement(&self, call: &Call, name: &str, earlier: WhatIf, is_reached: bool) -> Result<(Table, Input)> {
         let ask = || {
             (self.in_from)(
-                call.beside(&self.scope, &self.what_if.names_read(self.select.relations())),
+                call.beside(&self.scope, &self.scope.names_needed(&self.what_if, self.select.relations())),
                 name.to_owned(),
                 earlier.clone(),
             )
@@ -236,10 +236,12 @@ impl Subject {
     /// For these queries of the baseline, which give the points or the target. They read the captures' tables as those were captured.
     async fn at_baseline(&self, queries: Vec<&Select>) -> Result<Subject> {
         let mut subject = Subject {
-            call: self.call.beside(&self.scope, &self.what_if.names_read(self.select.relations())),
+            call: self.call.beside(&self.scope, &self.scope.names_needed(&self.what_if, self.select.relations())),
             ..self.clone()
         };
         if !queries.is_empty() {
+            let explained = self.select.relations().into_iter().filter_map(|name| self.scope.explained.get(&name));
+            subject.call.captures_around = subject.call.captures_around.iter().chain(explained).cloned().collect();
             let texts = Vec::from_iter(queries.iter().map(|query| query.tree().to_string()));
             let read = queries.into_iter().flat_map(Select::relations).collect();
             subject.call.turn_to_pinned(Arc::make_mut(&mut subject.scope), &read, &texts).await?;

@@ -59,7 +59,7 @@ pub(super) async fn answer(subject: Subject, axis: &Axis, target: &Select, field
     tried.results = trials.results(survey).await?;
     trials.halve(&mut tried).await?;
     trials.try_the_rest(&mut tried).await?;
-    trials.halve(&mut tried).await?;
+    trials.halve(&mut tried).await.or_else(|error| if is_of_one_value(&error) { Ok(()) } else { Err(error) })?;
     let (index, result) = tried.nearest();
     let (verdict, detail) = tried.verdict(&ticks);
     let [result, target] = [result, &tried.target].map(|number| Value::Numeric(number.clone()));
@@ -74,6 +74,10 @@ fn midpoints(low: u64, high: u64, halvings: u32) -> Vec<u64> {
     }
     let middle = low.midpoint(high);
     [vec![middle], midpoints(low, middle, halvings - 1), midpoints(middle, high, halvings - 1)].concat()
+}
+
+fn is_of_one_value(error: &Error) -> bool {
+    error.code == Code::UNDECLARED || error.code.is_about_data()
 }
 
 /// The places after the first in a range of so many, in ever finer steps.
@@ -128,7 +132,7 @@ impl Trials<'_> {
                             return Ok(());
                         }
                     }
-                    Err(error) if error.code == Code::UNDECLARED || error.code.is_about_data() => {}
+                    Err(error) if is_of_one_value(&error) => {}
                     Err(error) => return Err(error),
                 }
                 asked += 1.0;
@@ -227,7 +231,7 @@ impl Tried {
             )
         } else if self.nearest().1.compare(&self.target).is_eq() {
             ("exact", format!("The result equals the target; {tried}."))
-        } else if let Some((low, high)) = self.crossing() {
+        } else if let Some((low, high)) = self.crossing().filter(|(low, high)| high - low == 1) {
             (
                 "nearest",
                 format!(
@@ -237,7 +241,7 @@ impl Tried {
                 ),
             )
         } else if (self.results.len() as u64) < ticks.count {
-            ("not_found", format!("No value that was tried reaches the target, but another may: {tried}."))
+            ("not_found", format!("No value that was tried meets the target, but another may: {tried}."))
         } else {
             ("unreachable", format!("The result stays on one side of the target; {tried}."))
         }

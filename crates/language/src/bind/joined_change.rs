@@ -2,7 +2,7 @@
 //!
 //! Each becomes the query that finds its rows. The changed table is scanned first, and everything else is joined to it.
 
-use algebra::{JoinKind, Plan, Source};
+use algebra::{JoinKind, Plan};
 use exact::{Column, Expr, Function, Result};
 use sqlparser::ast;
 
@@ -76,7 +76,13 @@ impl Binder<'_> {
         from: &[ast::TableWithJoins],
         condition: Option<&ast::Expr>,
     ) -> Result<(Plan, Scope)> {
-        let named = table.columns.iter().zip(row).map(|(own, column)| (own.name.clone(), (*column).into()));
+        let shown = self.relations.shown(&table.name);
+        let (mut rows, sources) = self.scan_with_lacking(&table.name, row, shown.unwrap_or_default());
+        let named: Vec<_> = match shown {
+            Some(shown) => shown.iter().map(|it| &it.name).zip(&sources).collect(),
+            None => table.columns.iter().map(|own| &own.name).zip(row).collect(),
+        };
+        let (named, row) = (named.into_iter().map(|(name, column)| (name.clone(), (*column).into())), rows.columns());
         let mut scope = Scope::of_target(step, named.collect());
         self.declarations.set_text_types(table, |position| row[position]);
         let mut conditions = Vec::new();
@@ -88,8 +94,6 @@ impl Binder<'_> {
         let with_subqueries: Vec<_> = conditions.extract_if(.., |own| self.subqueries.has_subquery(own)).collect();
         let reads_only_row = |condition: &Expr| condition.columns().iter().all(|column| row.contains(column));
         let (own, on): (Vec<_>, Vec<_>) = conditions.into_iter().partition(reads_only_row);
-        let columns = row.iter().copied().enumerate().collect();
-        let mut rows = Plan::Scan { source: Source::Named(table.name.clone()), columns };
         rows = rows.filter(vec![in_order_of_cost(self.typing.estimated(Expr::all(own))?, &self.written_costs)]);
         let mut items = items.into_iter();
         if let Some(first) = items.next() {
@@ -121,11 +125,16 @@ impl Binder<'_> {
         match &insert.rows {
             Inserted::Query(query) => {
                 let mut query = self.rows(query, Consumer::Query)?;
-                // Nothing can read what goes to the columns that this version of the table lacks.
-                let surplus =
-                    self.relations.shown(&table.name).and_then(|all| all.get(table.columns.len()..query.outputs.len()));
-                if insert.columns.is_empty() && surplus.is_some_and(|last| last.iter().all(|it| it.position.is_err())) {
-                    query.outputs.truncate(table.columns.len());
+                // A column that this version of the table lacks can take only its own values, which are sure to fit.
+                while insert.columns.is_empty()
+                    && let Some(place) = query.outputs.len().checked_sub(1).filter(|last| *last >= table.columns.len())
+                    && let Some(Err(lack)) =
+                        self.relations.shown(&table.name).and_then(|all| Some(&all.get(place)?.position))
+                {
+                    if self.builder.lacking.get(&query.outputs[place].column) != Some(&(table.name.clone(), place)) {
+                        return Err(lack.clone());
+                    }
+                    query.outputs.pop();
                 }
                 let positions = inserted_positions(insert, table, [query.outputs.len()].into_iter())?;
                 let mut given = Vec::new();

@@ -28,13 +28,8 @@ impl Binder<'_> {
         scanned: &[Column],
         shown: &[Shown],
     ) -> Result<(Plan, Vec<(String, Expr)>)> {
-        let (mut columns, mut sources) = (Vec::from_iter(scanned.iter().copied().enumerate()), vec![]);
-        for (place, Shown { ty, position, .. }) in shown.iter().enumerate() {
-            let source = position.as_ref().map_or_else(|_| self.builder.column(*ty), |position| scanned[*position]);
-            columns.extend(position.is_err().then_some((FIRST_LACKING + place, source)));
-            sources.push(source);
-        }
-        let (mut plan, mut named) = (Plan::Scan { source: Source::Named(name.to_owned()), columns }, vec![]);
+        let (mut plan, sources) = self.scan_with_lacking(name, scanned, shown);
+        let mut named = vec![];
         for (Shown { name, ty, .. }, mut column) in shown.iter().zip(sources) {
             if column.ty != *ty {
                 column = self.builder.compute(&mut plan, Expr::from(column).cast(*ty)?);
@@ -42,6 +37,20 @@ impl Binder<'_> {
             named.push((name.clone(), column.into()));
         }
         Ok((plan, named))
+    }
+
+    /// The same, with the scan's column for each that is shown, in the relation's own type.
+    pub(super) fn scan_with_lacking(&mut self, name: &str, scanned: &[Column], shown: &[Shown]) -> (Plan, Vec<Column>) {
+        let (mut columns, mut sources) = (Vec::from_iter(scanned.iter().copied().enumerate()), vec![]);
+        for (place, Shown { ty, position, .. }) in shown.iter().enumerate() {
+            let source = position.as_ref().map_or_else(|_| self.builder.column(*ty), |position| scanned[*position]);
+            if position.is_err() {
+                columns.push((FIRST_LACKING + place, source));
+                self.builder.lacking.insert(source, (name.to_owned(), place));
+            }
+            sources.push(source);
+        }
+        (Plan::Scan { source: Source::Named(name.to_owned()), columns }, sources)
     }
 
     /// The plan with NULL for the columns that its relations lack. It fails if its rows or their `needed` columns depend on one.

@@ -57,6 +57,8 @@ pub struct PlanBuilder {
     pub computed_twice: Columns,
     /// The keys by which windows take their rows in the order that those inherit.
     pub inherited_keys: Columns,
+    /// The columns that a relation shows and has no values for, each with that relation and its place there. They break no ties.
+    pub lacking: BTreeMap<Column, (String, usize)>,
     /// The sources whose rows come sorted.
     sorted_sources: BTreeSet<Source>,
     /// Whether the plan is for tracing lineage: see [`PlanBuilder::feeding_nothing`].
@@ -135,6 +137,9 @@ impl PlanBuilder {
             if let Some(mut recipe) = self.recipes.get(&original).cloned() {
                 recipe.rename(&renamed);
                 self.recipes.insert(copied, recipe);
+            }
+            if let Some(place) = self.lacking.get(&original).cloned() {
+                self.lacking.insert(copied, place);
             }
             if self.pullable.contains(&original) {
                 self.pullable.insert(copied);

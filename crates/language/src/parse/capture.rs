@@ -171,3 +171,28 @@ impl Reader<'_> {
         self.read(|parser| parser.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Between)))
     }
 }
+
+/// A line that declares a parameter with a list or a range, widened to have this constant. The rest stays as it is written,
+/// since it may read the clock.
+pub(crate) fn parameter_admitting(line: &str, value: &str, is_range: bool) -> Option<String> {
+    use sqlparser::tokenizer::Token::{LParen, RParen};
+    let (tokens, mut depth) = (super::tokens::raw_tokens(line).ok()?, 0);
+    let outermost = Vec::from_iter(tokens.iter().filter(|it| {
+        depth += i32::from(it.token == LParen || super::is_word(&it.token, "case"));
+        depth -= i32::from(it.token == RParen || super::is_word(&it.token, "end"));
+        depth == 0
+    }));
+    let span = |it: &&sqlparser::tokenizer::TokenWithSpan| crate::syntax::start(it.span)..it.span.end.column as u32;
+    let last = |word| outermost.iter().rfind(|it| super::is_word(&it.token, word)).map(span);
+    let (parts, end) = match is_range {
+        true => (
+            vec![
+                (last("between")?, format!("BETWEEN least({value},")),
+                (last("and")?, format!(") AND greatest({value},")),
+            ],
+            ")",
+        ),
+        false => (vec![(outermost.iter().rfind(|it| it.token == RParen).map(span)?, format!(", {value})"))], ""),
+    };
+    Some(crate::Rewritten::of_spans(line, parts).text + end)
+}

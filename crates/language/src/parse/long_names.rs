@@ -82,7 +82,7 @@ fn is_answer_function(token: &Token) -> bool {
     matches!(token, Token::Word(word) if ANSWER_FUNCTIONS.iter().any(|name| word.value.eq_ignore_ascii_case(name)))
 }
 
-fn string(token: &Token) -> Option<&str> {
+pub(super) fn string(token: &Token) -> Option<&str> {
     match token {
         Token::SingleQuotedString(text)
         | Token::EscapedStringLiteral(text)

@@ -35,6 +35,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+pub(crate) use self::capture::parameter_admitting;
 pub use self::dates::{casts_to_date, ordered_date_in_statement, ordered_date_in_string};
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
