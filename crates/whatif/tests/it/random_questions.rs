@@ -47,19 +47,22 @@ const SELECTS: [&str; 6] = [
     "SELECT coalesce(sum(total_difference), 0) AS n FROM (COMPARE SELECT * FROM revenue) c",
     "SELECT coalesce(max(total), 0) AS n FROM (WHAT IF (UPDATE plans SET fee = fee * @) TABLE revenue) q",
     "SELECT coalesce(sum(total), 0) AS n FROM (WHAT IF (UPDATE plans SET fee = fee * $y) SWEEP $y IN (2, 3) TABLE revenue) q",
-    "SELECT coalesce(sum(total), 0) AS n FROM (SWEEP $y IN (SELECT fee FROM (TABLE plans) p) SELECT total * $y AS total FROM revenue) q",
+    "SELECT coalesce(sum(total), 0) AS n FROM (SWEEP $y IN (SELECT c FROM (SELECT fee FROM (TABLE plans) t) p (c)) SELECT total * $y AS total FROM revenue) q",
 ];
 
 type Rows = Vec<Vec<String>>;
 
-/// The texts of statements are left empty, since a view has them with whole names.
 fn rows(client: &mut Connection, sql: &str) -> Result<Rows> {
-    let answer = client.execute(sql)?;
-    let mut rows = answer.golden_rows();
-    for text in answer.names.iter().positions(|name| name == "statement") {
-        rows.iter_mut().for_each(|row| row[text].clear());
+    Ok(client.execute(sql)?.golden_rows())
+}
+
+/// A view shows its statements as it keeps them, with whole names.
+fn with_bare_names(mut rows: Rows) -> Rows {
+    for (row, name) in (0..rows.len()).cartesian_product(["plans", "calls", "revenue", "fees"]) {
+        rows[row][1] =
+            rows[row][1].replace(&format!("public.{name} AS {name}"), name).replace(&format!("public.{name}"), name);
     }
-    Ok(rows)
+    rows
 }
 
 fn started() -> Result<(Service, Connection)> {
@@ -123,7 +126,7 @@ fn a_question_is_the_same_however_it_is_asked() -> Result<()> {
         client.execute(&format!("DROP VIEW IF EXISTS asked; CREATE VIEW asked AS {in_from}"))?;
         for (way, got) in [
             ("in FROM", rows(&mut client, &in_from)),
-            ("through a view", rows(&mut client, "TABLE asked")),
+            ("through a view", rows(&mut client, "TABLE asked").map(with_bare_names)),
             ("for an analyst", rows(&mut analyst, &in_from)),
             ("after the tables have changed", rows(&mut later, &question)),
         ] {

@@ -31,8 +31,7 @@ fn random_call(rng: &mut StdRng) -> (String, String) {
     let start = rng.random_range(0..4);
     let bounds = ["UNBOUNDED PRECEDING", "2 PRECEDING", "CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"];
     let end = pick(rng, &bounds[start.max(1)..]);
-    // Some frames without their ties are refused for the calls that fetch a row.
-    let exclusion = pick(rng, &["NO OTHERS", "NO OTHERS", "CURRENT ROW", "GROUP", "TIES"][..if folds { 5 } else { 4 }]);
+    let exclusion = pick(rng, &["NO OTHERS", "NO OTHERS", "CURRENT ROW", "GROUP", "TIES"]);
     let over = format!("OVER ({partition} {order} BETWEEN {} AND {end} EXCLUDE {exclusion})", bounds[start]);
     (format!("{ours} {over}"), if folds { format!("{ids} {over}") } else { format!("ARRAY[{ids} {over}]") })
 }
@@ -65,7 +64,10 @@ fn sources_are_the_rows_that_windows_read() -> anyhow::Result<()> {
             (rows, outer) = random_step(rng, &rows);
             pairs = format!("(SELECT o.id, i.fed FROM {outer} o JOIN {pairs} i ON i.id = o.fed)");
         }
-        ours.execute(&format!("CREATE OR REPLACE CAPTURE c AS SELECT id, k, day, v FROM {rows}"))?;
+        if let Err(refusal) = ours.run(&format!("CREATE OR REPLACE CAPTURE c AS SELECT id, k, day, v FROM {rows}"))? {
+            assert!(refusal.to_string().contains("with EXCLUDE TIES in ROWS"), "seed {seed}: {rows}: {refusal}");
+            continue;
+        }
         let question = pick(rng, &["id = 7", "id IN (3, 20)", "k = 2 AND day > 5", "day = 4", "v = 3", "day IS NULL"]);
         let right = format!(
             "SELECT DISTINCT fed FROM {pairs} p JOIN {rows} USING (id) WHERE {question} AND fed >= 0 ORDER BY 1"
