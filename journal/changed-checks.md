@@ -129,9 +129,25 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | `describe.out` | As strict, with PostgreSQL's type. |
 | `costs_pass_their_bounds.py`, `waves_repeat_a_joins_copied_side.py` | Two more seeds, and a fixed memory. Both show again. |
 | The tests that replace open bugs' scripts | Some cover less than the script did. Growth past 24 nodes runs only in the simulation. None has an archive at a bucket's root, a rerun after a restored purge, metrics with one node dead, a `WHAT IF` on a node with superseded time zones, a column dropped under Delta's column mapping, or DuckDB and SQLAlchemy themselves for listed types. |
-| `questions::points_targets_and_questions_in_statements…` | Two of its own cases expected today's rows. They now expect an error, and those rows after the capture is made again. |
-| `governor`'s test of the alarm | It failed 182 of 3,000 runs. It allocated just the mark, and the process's count may be below zero by what other threads have yet to settle. It now allocates 1 MiB more. |
+| `questions::points_targets_and_questions_in_statements…` | Two right answers had become expected refusals, and neither was necessary. One is answered again. The other is [an open bug](bugs/question_is_refused_beside_captures_of_two_versions.md). |
+| `governor`'s test of the alarm | It failed 182 of 3,000 runs. It allocated just the mark, and the process's count may be below zero by what other threads have yet to settle. It now allocates 1 MiB more. As strict, but for an alarm that is that much late. |
+| `overlaps.rs`, a clone | It may start again beside a write that brings later rows. As strict: each pair still has one outcome. |
+| `workbench.py`, an empty total | As strict, with the new word. |
 | `pools::a_scan_that_has_stood_in_line_leaves_bulk_work_its_part_of_the_second` | It went with the pause that it tested. `scheduler/tests/shares.rs` measures the share instead, or the pauses where other processes take the core. |
 | `kill_loses_queued_audit_lines.py` | It wanted the line in the dead process's pipe, which is full. Its test also takes the log of the next process. |
 | `questions::points_targets_and_questions_in_statements…`, again | It expected an axis over moved columns to be refused. It now expects the captured value. |
 | `whatif-bench refreshes` | Stricter. Two errors were always equal. They must now have the same code, unless both are about data (class 22), where the order of the terms decides. |
+
+## Restored in 0.5
+
+A tester (a model) who wrote none of them found the first six stricter. Nobody else has read the last.
+
+| Check | Now |
+|---|---|
+| `provisioning.rs` | A capture with two aggregations must be "Factorised". |
+| The exchange's tests | They go through the real transport. The flood is 400 MiB, of which a sender may be 20 ahead. |
+| `bugs/history.py`, restores | All five timed cuts follow the two crashes. After `55000` every name must be refused. |
+| The same, its counters | Each process is counted once, from the end of the set-up. |
+| The portable unpacker | It is compared on all 32 bits. |
+| `promises/planted/run` | Each complaint must be absent from a run without its bug. The patterns are as wide as before. |
+| `it/fuzz.rs` | Ways are excused by name, and a fixed seed must take "Bracketed" and "the day of". None of 1,290 cases took "the hour of". "Did without" depends on a race. |

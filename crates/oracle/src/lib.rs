@@ -154,6 +154,13 @@ fn programs() -> Result<PathBuf> {
         .context("PostgreSQL is not installed: run `make test`, or set PG_BIN")
 }
 
+/// The seeds of a random test: the `usual` ones, unless `WHATIF_SEEDS` has others, as in `5000..6000`.
+pub fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    let Ok(written) = std::env::var("WHATIF_SEEDS") else { return usual };
+    let parsed = written.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+    parsed.expect("WHATIF_SEEDS is a range, such as 5000..6000")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -167,11 +174,4 @@ mod tests {
         drop(oracle);
         assert!(!folder.try_exists().unwrap());
     }
-}
-
-/// The seeds of a random test: the `usual` ones, unless `WHATIF_SEEDS` has others, as in `5000..6000`.
-pub fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
-    let Ok(written) = std::env::var("WHATIF_SEEDS") else { return usual };
-    let parsed = written.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
-    parsed.expect("WHATIF_SEEDS is a range, such as 5000..6000")
 }

@@ -3,11 +3,16 @@
 use std::ops::Range;
 
 use bench::Campaign;
-use bench::fuzz::{self, Options, Shapes, Step, Verdict, WAYS};
+use bench::fuzz::{self, Options, Report, Shapes, Step, Verdict, WAYS};
 
 use crate::WHATIF;
 
-fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shapes: Shapes) {
+/// Few cases reach these, so a chosen one is held to them.
+const SELDOM_TAKEN: [&str; 2] = ["Bracketed", "the day of"];
+/// No seed is known to reach it. `level_cache` has a test of it.
+const NEVER_DRAWN: &str = "the hour of";
+
+fn without_differences(nodes: usize, threads: usize, seeds: Range<u64>, shapes: Shapes) -> Report {
     let campaign = Campaign { binary: WHATIF.into(), nodes, threads, seeds };
     let options = Options { campaign, picky: false, max_alike: 1, shapes };
     let report = fuzz::run(&options, |finding| {
@@ -16,6 +21,11 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shape
     });
     let report = report.unwrap();
     assert_eq!(report.differences(), 0, "{report}");
+    report
+}
+
+fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shapes: Shapes) {
+    let report = without_differences(nodes, threads, seeds, shapes);
     let changes = report.count(|step, verdict| step == Step::Change && *verdict == Verdict::SameRows);
     assert!(!shapes.with_changes || changes >= report.cases, "too few changes were made:\n{report}");
     // One scenario in 400 loses an extreme, and only a few cases repeat an aggregate. `evaluator` has a test of that.
@@ -26,10 +36,9 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shape
             || way.contains("without")
             || (way.contains("extreme") && report.cases < 600)
     };
-    // Only many cases with bills are sure to reach the last three. `level_cache` has tests of them.
-    let mut expected = WAYS[..WAYS.len() - 3]
+    let mut expected = WAYS
         .iter()
-        .filter(|way| !is_rare(way))
+        .filter(|way| !is_rare(way) && !SELDOM_TAKEN.contains(way) && **way != NEVER_DRAWN)
         .filter(|way| !shapes.bills || !way.contains("ranking"));
     assert!(expected.all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");
 }
@@ -57,6 +66,12 @@ fn wide_scenarios_on_one_node() {
 #[test]
 fn totals_over_bills_on_one_node() {
     agrees_with_postgresql(1, 4, 4000..4150, Shapes { bills: true, ..Shapes::default() });
+}
+
+#[test]
+fn a_case_that_takes_the_seldom_ways() {
+    let report = without_differences(1, 1, 4245..4246, Shapes { bills: true, ..Shapes::default() });
+    assert!(SELDOM_TAKEN.iter().all(|way| report.ways.contains_key(way)), "{report}");
 }
 
 #[test]
