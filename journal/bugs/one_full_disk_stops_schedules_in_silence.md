@@ -10,6 +10,6 @@ Found by: a tester (a model) of the promises
 
 **Fix.** The next node in line refreshes a capture that has stayed due for 15 s, whatever the reason ([the design](../schedules-and-shares.md)). Four failures in a row are recorded even if each could pass, as `WI002` can.
 
-**Test.** `upkeep::a_node_that_cannot_refresh_says_why_and_the_next_stands_in`, and `bugs/timed/one_full_disk_stops_schedules_in_silence.py`.
+**Test.** `upkeep::another_node_stands_in_for_one_that_cannot_refresh`, `upkeep::an_outage_that_keeps_a_capture_from_refreshing_is_shown`, and `bugs/timed/one_full_disk_stops_schedules_in_silence.py`.
 
 **Cost.** Such a capture is 15 s late. One that fails everywhere is tried by up to three nodes, each less and less often.

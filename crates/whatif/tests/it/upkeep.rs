@@ -121,7 +121,16 @@ fn a_wide_table_is_purged() -> Result<()> {
 }
 
 #[test]
-fn a_node_that_cannot_refresh_says_why_and_the_next_stands_in() -> Result<()> {
+fn an_outage_that_keeps_a_capture_from_refreshing_is_shown() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.restart_with(0, &[("FAILPOINTS", "upkeep::unreachable=return")])?;
+    let client = &mut service.connect(0)?;
+    client.execute(&format!("CREATE TABLE t AS SELECT 1 AS n; {SCHEDULED}; INSERT INTO t VALUES (1)"))?;
+    await_answer(client, ERROR, "WI002")
+}
+
+#[test]
+fn another_node_stands_in_for_one_that_cannot_refresh() -> Result<()> {
     let mut service = Service::start(WHATIF, 3)?;
     service.restart_with(2, &[("FAILPOINTS", "upkeep::unreachable=return")])?;
     crate::cluster::await_health(&service, 2)?;
@@ -131,6 +140,6 @@ fn a_node_that_cannot_refresh_says_why_and_the_next_stands_in() -> Result<()> {
         client.execute(&SCHEDULED.replace(" c ", &format!(" c{number} ")))?;
     }
     client.execute("INSERT INTO t VALUES (1)")?;
-    await_answer(client, "SELECT max(refresh_error) FROM whatif.captures", "WI002")?;
+    crate::governing::eventually("it has tried", || service.log().contains("a capture was not refreshed"));
     await_answer(client, "SELECT bool_or(stale OR refresh_error IS NOT NULL) FROM whatif.captures", "f")
 }
