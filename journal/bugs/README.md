@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 828 are mended, and 57 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 828 are mended, and 58 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -8,6 +8,7 @@ Each has a page: how it showed, its cause, its fix and its test. 828 are mended,
 | Bug | Class |
 |---|---|
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
+| [An accepted capture answers a scenario that reads a changed time zone with a figure that neither edition gives](accepted_capture_takes_a_scenario_of_another_edition.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
 | [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |

@@ -9,7 +9,7 @@ Found by: a tester (a model) of the operator's tools
 **Cause.** No step in `migrate/src/steps` holds a view's stored columns to those that its text has today.
 
 **Fix.** A replaced capture can change the keys too, so the check is made whenever a view over a question is read (`session/src/view_columns.rs`). One with a `COMPARE` or a list of columns gets `55000` if it has lost a column, or goes by place and has others.
-A view that picks some columns by place shows no such sign, so the migration refuses it (`migrate/src/steps/comparisons.rs`).
+A view that picks some columns by a list, a number or a `NATURAL JOIN` shows no such sign, so the migration refuses it (`migrate/src/steps/comparisons.rs`).
 
 **Test.** `whatif/tests/formats/other-columns.slt`, on a folder of 0.2.3.
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use exact::Result;
-use language::{Mention, columns_written};
+use language::{Command, Mention, Statement, columns_written, identifiers};
 
 use crate::entry::Entry;
 use crate::records::{Id, View};
@@ -23,10 +23,9 @@ impl Entry {
     pub fn reads_column(&self, id: Id) -> Result<Option<bool>> {
         let Some(view) = self.view() else { return Ok(None) };
         // A query may only look as if it had such a list.
-        let query = Some(View::as_written(&view.query))
-            .filter(|it| language::Statement::parse(it).is_ok())
-            .unwrap_or(&view.query);
-        let (mentions, bindings) = (Mention::all_within(query)?, || view.inputs.iter().chain(&view.asked));
+        let query =
+            Some(View::as_written(&view.query)).filter(|it| Statement::parse(it).is_ok()).unwrap_or(&view.query);
+        let (mentions, bindings) = (mentions_with_own_stars(query)?, || view.inputs.iter().chain(&view.asked));
         let mut answer = Some(false);
         for binding in bindings() {
             let Some(place) = binding.columns.iter().position(|column| column.id == id) else { continue };
@@ -42,6 +41,22 @@ impl Entry {
         }
         Ok(answer)
     }
+}
+
+/// As [`Mention::all_within`], but outside its questions a `*` counts only for the relations that it stands over.
+fn mentions_with_own_stars(query: &str) -> Result<Vec<Mention>> {
+    let mut mentions = Mention::all_within(query)?;
+    if let Command::Select { select, .. } = Statement::parse(query)?.command
+        && !identifiers(query).contains("natural")
+    {
+        for plain in Mention::all_in(query)?.into_iter().filter(|it| !select.has_star_over(&it.name)) {
+            mentions
+                .iter_mut()
+                .filter(|it| it.position() == plain.position())
+                .for_each(|it| it.columns_taken = plain.columns_taken);
+        }
+    }
+    Ok(mentions)
 }
 
 impl Transaction {

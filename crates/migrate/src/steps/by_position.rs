@@ -42,6 +42,12 @@ impl ByPosition {
     }
 }
 
+/// Whether a query with these tokens may group or sort by a column's number.
+pub fn has_numbered_keys(tokens: Vec<Token>) -> bool {
+    let tokens = Tokens(tokens);
+    (0..tokens.0.len()).any(|at| tokens.starts_numbered_keys(at))
+}
+
 struct Tokens(Vec<Token>);
 
 impl Tokens {

@@ -3,10 +3,11 @@
 //! A view that hands all those columns on is found out when it is read, by its own. One that picks some by their places is not.
 
 use exact::{Code, Error, Result};
-use language::tokens::{is_word, raw_tokens};
+use language::tokens::{has_star, is_word, raw_tokens};
 use language::{Command, Statement};
 use sqlparser::tokenizer::Token;
 
+use super::by_position::has_numbered_keys;
 use crate::v1::{Body, Entry, Old};
 
 pub(super) fn refuse_by_place(entry: &mut Entry, _: &Old) -> Result<()> {
@@ -18,7 +19,7 @@ pub(super) fn refuse_by_place(entry: &mut Entry, _: &Old) -> Result<()> {
             "an earlier version made view \"{}\", and did not record the columns of its COMPARE",
             entry.table.name
         );
-        let hint = "See that the lists of columns in its query, which pg_views has, still fit. Then make it again.";
+        let hint = "See that its query, which pg_views has, still takes the right ones. Then make it again.";
         view.refusal = Some(Error::new(Code::new(b"55000"), message).with_hint(hint));
     }
     Ok(())
@@ -30,6 +31,11 @@ fn picks_by_place(query: &str) -> bool {
     let starts_a_query =
         |token: &Token| *token == Token::LParen || ["select", "table", "with"].iter().any(|word| is_word(token, word));
     let has_list = |it: Statement| matches!(it.command, Command::Select { select, .. } if select.has_column_list());
+    let is_natural = tokens.iter().any(|it| is_word(&it.token, "natural"));
+    let shows_all = tokens.get(1).is_some_and(|it| it.token == Token::Mul);
+    let numbers_a_star = !shows_all
+        && has_star(query) == Ok(true)
+        && has_numbered_keys(tokens.iter().map(|it| it.token.clone()).collect());
     tokens.windows(2).any(|pair| is_word(&pair[0].token, "compare") && starts_a_query(&pair[1].token))
-        && Statement::parse(query).is_ok_and(has_list)
+        && (is_natural || numbers_a_star || Statement::parse(query).is_ok_and(has_list))
 }

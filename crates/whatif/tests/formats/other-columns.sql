@@ -8,6 +8,8 @@ CREATE VIEW without_by (region, plan_then, plan_now, plan_moved, baseline) AS
 CREATE VIEW above AS SELECT baseline FROM without_by;
 CREATE VIEW picked AS SELECT baseline
   FROM (WHAT IF (UPDATE calls SET fee = 11) COMPARE SELECT * FROM fees) c (region, plan_then, plan_now, plan_moved, baseline);
+CREATE VIEW numbered AS SELECT region
+  FROM (SELECT * FROM (WHAT IF (UPDATE calls SET fee = 11) COMPARE SELECT * FROM fees) c ORDER BY 5 LIMIT 1) s;
 CREATE VIEW by_name AS SELECT region, fee_baseline FROM (WHAT IF (UPDATE calls SET fee = 11) COMPARE SELECT * FROM fees) c;
 
 CREATE TABLE plans AS SELECT 1 AS id, 10 AS fee;
