@@ -551,9 +551,8 @@ impl CreateCapture {
         if parameter.domain.contains(value) || (is_range && value.is_null()) {
             return None;
         }
-        let declares = |line: &&String| {
-            crate::parse::parameter_declared(line).is_some_and(|name| name.trim_start_matches('$') == parameter.name)
-        };
+        let declares =
+            |line: &&String| crate::parse::parameter_declared(line).is_some_and(|name| name == parameter.name);
         crate::parse::parameter_admitting(
             self.allow.lines.iter().find(declares)?,
             &value.to_sql(parameter.ty),

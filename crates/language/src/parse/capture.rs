@@ -176,7 +176,7 @@ impl Reader<'_> {
 /// since it may read the clock.
 pub(crate) fn parameter_admitting(line: &str, value: &str, is_range: bool) -> Option<String> {
     use sqlparser::tokenizer::Token::{LParen, RParen};
-    let (tokens, mut depth) = (super::tokens::raw_tokens(line).ok()?, 0);
+    let (tokens, mut depth) = (super::tokenize(line).ok()?, 0);
     let outermost = Vec::from_iter(tokens.iter().filter(|it| {
         depth += i32::from(it.token == LParen || super::is_word(&it.token, "case"));
         depth -= i32::from(it.token == RParen || super::is_word(&it.token, "end"));
