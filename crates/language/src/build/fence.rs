@@ -6,10 +6,10 @@
 //!
 //! The optimiser would test `code::int` on all of `t`, before the join. A *fence* stops it: `OFFSET 0`, which nothing
 //! moves through. That also stops the conditions that would only have saved work, so a fence is put up only where it
-//! can prevent an error, or where a condition would hide one that PostgreSQL is sure to raise.
+//! can prevent an error.
 
 use algebra::Plan;
-use exact::{Column, Columns, Expr, Function, Type};
+use exact::{Column, Columns, Expr, Type};
 
 use super::expr::{bigint, fails_on_rows};
 
@@ -28,57 +28,12 @@ pub(super) fn put_up(plan: &mut Plan, marks: &Columns) {
     }
 }
 
-fn fence(rows: &mut Plan) {
-    *rows = Plan::Limit { input: Box::new(rows.take()), offset: bigint(0), count: Expr::null(Type::Int8) };
-}
-
-/// Fences a materialised query that can fail, if the plan only filters, sorts and groups its rows. PostgreSQL then reads all of it, unless
-/// it finds the conditions false beforehand. It cannot where they compare the query's columns with constants, and at most one is `=`.
-pub(super) fn keep_errors_in(mut plan: &mut Plan, marks: &Columns) {
-    let mut above: Vec<Expr> = Vec::new();
-    loop {
-        plan = match plan {
-            Plan::Extend { input, column, .. } => {
-                if marks.contains(column) {
-                    let is_equality = |test: &&Expr| matches!(test, Expr::Call { function: Function::Equal, .. });
-                    let columns = input.columns();
-                    if !above.is_empty()
-                        && above.iter().all(|test| compares_with_a_constant(test, &columns))
-                        && above.iter().filter(is_equality).count() <= 1
-                        && input.contains(&|node| node.operator_can_fail(&fails_on_rows))
-                    {
-                        fence(input);
-                    }
-                    return;
-                }
-                input
-            }
-            Plan::Filter { input, conditions } => {
-                above.extend(conditions.iter().cloned());
-                input
-            }
-            Plan::Keep { input, .. } | Plan::Sort { input, .. } | Plan::Aggregate { input, .. } => input,
-            _ => return,
-        };
-    }
-}
-
-fn compares_with_a_constant(test: &Expr, columns: &[Column]) -> bool {
-    let Expr::Call { function, args, .. } = test else { return false };
-    let is_own = |side: &Expr| {
-        let bare = if let Expr::Call { function: Function::Cast, args, .. } = side { &args[0] } else { side };
-        matches!(bare, Expr::Column(column) if columns.contains(column))
-    };
-    let is_constant = |side: &Expr| side.literal().is_some_and(|value| !value.is_null());
-    function.is_comparison() && args.iter().any(is_own) && args.iter().any(is_constant)
-}
-
 fn descend(plan: &mut Plan, mut tested: Tested, marks: &Columns) {
     if let Plan::Extend { input, column, .. } = plan
         && marks.contains(column)
         && may_pass_a_join(input, &tested.by_failing)
     {
-        fence(input);
+        **input = Plan::Limit { input: Box::new(input.take()), offset: bigint(0), count: Expr::null(Type::Int8) };
         tested = Tested::default();
     }
     let tested = tested.below(plan);

@@ -183,11 +183,7 @@ impl PlanBuilder {
         // A capture folds no terms through a fence, so its copies get one only if `MATERIALIZED` is written.
         let copies = self.marks.iter().filter_map(|(copy, first)| Some((*copy, *self.fences.get(first)?)));
         self.fences.extend(Vec::from_iter(copies.filter(|(_, is_said)| *is_said || !is_captured)));
-        let marks = self.fences.keys().copied().collect();
-        if !is_captured {
-            fence::keep_errors_in(&mut plan, &marks);
-        }
-        fence::put_up(&mut plan, &marks);
+        fence::put_up(&mut plan, &self.fences.keys().copied().collect());
         self.repeatable(plan)
     }
 }
