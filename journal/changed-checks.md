@@ -132,6 +132,9 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | `questions::points_targets_and_questions_in_statements…` | Two right answers had become expected refusals, and neither was necessary. One is answered again. The other is [an open bug](bugs/question_is_refused_beside_captures_of_two_versions.md). |
 | `governor`'s test of the alarm | It failed 182 of 3,000 runs. It allocated just the mark, and the process's count may be below zero by what other threads have yet to settle. It now allocates 1 MiB more. As strict, but for an alarm that is that much late. |
 | `overlaps.rs`, a clone | It may start again beside a write that brings later rows. As strict: each pair still has one outcome. |
+| `sources.rs`, random frames | Narrower than when it was written: windows that read no value are not drawn. |
+| `delegates.rs`, a bystander | One aimed write for ten under restarts. The assertion is the same. |
+| The scripts of the orphaned purge, the power cut and the large shard | Their successors use failpoints or the simulation, and cover less. |
 | `workbench.py`, an empty total | As strict, with the new word. |
 | `pools::a_scan_that_has_stood_in_line_leaves_bulk_work_its_part_of_the_second` | It went with the pause that it tested. `scheduler/tests/shares.rs` measures the share instead, or the pauses where other processes take the core. |
 | `kill_loses_queued_audit_lines.py` | It wanted the line in the dead process's pipe, which is full. Its test also takes the log of the next process. |

@@ -8,6 +8,9 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - In [26 questions about a few customers](fuzzing.md) we answered where PostgreSQL failed. Nobody has looked whose row fails.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
 - A view that picks some of a `COMPARE`'s columns by a list of names, by `ORDER BY 5` or by `NATURAL JOIN` may get others once that has other keys, if its own columns stay the same.
+- `INFER` merges the folders `t`, `true` and `True`, and loads a `real` 0.1 beside a file of doubles as 0.10000000149.
+- `CREATE OR REPLACE CAPTURE c CLONE c` may undo an `ALTER … ALLOW` that overlaps it.
+- An administrator's replacement takes back a capture that was given to an analyst while it ran. A serial order allows that.
 
 ## Could hang or starve
 
@@ -15,6 +18,8 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - Neither a cancel nor `statement_timeout` stops a portal between two fetches if only other nodes compute for it, since only the session's node knows that it rests.
 - A capture of a `CUBE` of 12 keys with `WHY NOT` leaves its node busy long after it has returned.
 - Shuffles may be refused when a whole zone's disks fill (`LEFT_OUT_MAX`), and above 48 nodes loads too.
+- One cut link made every write at one of its ends take 7 to 17 s. Writes stalled for 31 and 45 s when a loss of packets moved to another zone.
+- An unattended purge may give up after twenty passing errors, and a restored one ignores its saved settings.
 
 ## Could be refused
 
