@@ -35,7 +35,7 @@ Each has a page: how it showed, its cause, its fix and its test. 828 are mended,
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [A disk or link that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
-| [Writes crawl while the links between two zones of three lose packets](writes_crawl_between_two_lossy_zones.md) | faults |
+| [Writes crawl while the links between two zones of three lose packets, or a node loses only a few](writes_crawl_between_two_lossy_zones.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [A node that has stepped aside for its lossy links still holds up the writes to a table that its own clients write](writes_wait_for_the_commit_of_a_lossy_node.md) | faults |

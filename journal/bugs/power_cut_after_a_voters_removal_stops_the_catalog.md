@@ -10,6 +10,6 @@ Found by: a tester (a model) of the cluster
 
 **Fix.** Each voter reports whether its log has noted the commit of its last change of members. If the best has not, and a quorum has elected nobody, one more starts, provided that every quorum then has a log with that change. Otherwise the log names `cluster recover`.
 
-**Test.** `a_fourth_voter_resumes_if_etcd_still_counts_six…` in `voters/resume.rs`, and `a_change_of_members_is_open_until…` in `etcd/log.rs`.
+**Test.** `a_fourth_voter_resumes_if_etcd_still_counts_six…` in `voters/resume.rs`, `a_change_of_members_is_open_until…` in `etcd/log.rs`, and `bugs/timed/power_cut_after_a_voters_removal_stops_the_catalog.py`.
 
 **Cost.** Such a start takes about 25 s.

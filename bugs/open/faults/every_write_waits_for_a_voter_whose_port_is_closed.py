@@ -12,6 +12,7 @@ nothing tells the leader that this keeps failing. Needs nft.
 """
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 import lab
 
 VICTIM, ITS_GROUP = 4, 4242
@@ -29,13 +30,15 @@ def quickest_insert(name, port, has_both_closed):
     if has_both_closed: rules += "".join(f"meta skgid {group} tcp dport {port + 32 + 3 * i} drop;" for i in range(6))
     chain = f"chain leaving {{ type filter hook output priority 0; {rules} }};"
     subprocess.run(["nft", f"table ip {name} {{ {chain} }}"], check=True)
-    time.sleep(40)
-    seconds = min(lab.timed(lab.must, db, "INSERT INTO t VALUES (1)")[1] for _ in range(3))
+    time.sleep(22)
+    seconds = min(lab.timed(lab.must, db, "INSERT INTO t VALUES (1)")[1] for _ in range(2))
     health = lab.must(db, "SELECT under_replicated FROM whatif.health")
     print(f"{name}: an insert takes {seconds} s; under_replicated: {health}; it votes: {cluster.votes(VICTIM)}")
     cluster.__exit__()
     return seconds
 
 
-assert quickest_insert("control", 15432, True) < 3, "the control fails"
-lab.verdict(quickest_insert("trial", 15532, False) > 8, "every write waits for a voter that no other node can ask")
+with ThreadPoolExecutor(2) as pool:
+    control, trial = pool.map(quickest_insert, ["control", "trial"], [15432, 15532], [True, False])
+assert control < 3, "the control fails"
+lab.verdict(trial > 8, "every write waits for a voter that no other node can ask")

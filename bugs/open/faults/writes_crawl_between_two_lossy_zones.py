@@ -2,8 +2,8 @@
 
 Promise: docs/operating.md, Slow nodes: a node "whose links keep losing packets" limps, and no write waits for it.
 What happens: six nodes, and some links lose 30% of their packets. A client inserts single rows on node 0.
-- The control: all links of node 5. It limps, and there are about a hundred commits in 30 s.
-- Only the links between two zones. None limps, and there are one to three.
+- The control: all links of node 5. It limps, and there are about three commits a second.
+- Only the links between two zones. None limps, and there are hardly any.
 Cause: `Links::are_lossy` (cluster/src/control/links.rs) wants three lossy links of four, and each end has two.
 """
 import subprocess
@@ -18,7 +18,7 @@ CASES = {  # the nodes' zones, and the two ends of the lossy links
 
 
 def commits(name, port):
-    """Those that are acknowledged from 35 to 65 s after the trouble began."""
+    """Those that are acknowledged from 25 to 42 s after the trouble began."""
     zones, near, far = CASES[name]
 
     class Zoned(lab.Cluster):
@@ -38,15 +38,15 @@ def commits(name, port):
         arriving = f"chain arriving {{ type filter hook input priority 0; {loss}; }}"
         subprocess.run(["nft", f"table ip {name} {{ {leaving}; {arriving}; }}"], check=True)
         began, ends = time.time(), []
-        while time.time() < began + 65:
+        while time.time() < began + 42:
             if not lab.failed(lab.run(db, f"INSERT INTO calls VALUES ({len(ends)})")): ends.append(time.time() - began)
             time.sleep(0.2)
-        count = sum(35 <= end <= 65 for end in ends)
+        count = sum(25 <= end <= 42 for end in ends)
         print(f"{name}: {count} commits;", cluster.sql(0, "SELECT state FROM whatif.nodes ORDER BY address"))
     return count
 
 
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16G", "lab", lab.LAB], check=True)  # so that no disk sets the pace
 with ThreadPoolExecutor(len(CASES)) as pool: control, *trials = pool.map(commits, CASES, [15432, 15532])
-assert control >= 30, "the control fails"
+assert control >= 17, "the control fails"
 lab.verdict(min(trials) < control / 4, f"{trials} commits where nobody steps aside, and {control} where a node does")

@@ -60,6 +60,7 @@ impl Known {
             secured: self.memory.secured,
             disk: self.disk,
             reach: self.reach,
+            term: self.resumed_in.max(self.memory.log.followed.map_or(0, |reign| reign.term)),
             is_returning: self.could_return(&self.membership.history),
             electorate: self.memory.log.electorate.clone(),
             members_changed_at: self.last_change.map_or(u64::MAX, |change| change.index),

@@ -73,6 +73,8 @@ pub(crate) struct Known {
     pub disk: DiskReport,
     /// The index that the running etcd's log reaches at least.
     pub reach: u64,
+    /// The term in which that log ended when etcd started.
+    pub resumed_in: u64,
     /// An index that another voter has told of, and when.
     pub owed: Option<(u64, Instant)>,
     /// How many voters work, if this one leads and can get no more.

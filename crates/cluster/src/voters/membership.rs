@@ -113,6 +113,8 @@ pub(crate) struct Report {
     pub disk: DiskReport,
     /// The index that a running voter's log reaches at least.
     pub reach: u64,
+    /// The same for its term.
+    pub term: u64,
     /// Whether a stopped voter means to start beside the leader, with the log that it has.
     pub is_returning: bool,
     /// The voters that its log has, if that is known.

@@ -153,21 +153,23 @@ pub(crate) fn who_resumes(
     let is_too_few = attendance.has_later_change && running.len() == quorum && waited > 2 * FORGETS_AFTER;
     // So it is if the membership has a removal that etcd does not know to be committed.
     let is_stuck = !attendance.has_later_change && running.len() == quorum && waited > FORGETS_AFTER;
-    let open_change = open_change(membership, reports).filter(|_| is_stuck);
+    let open_change = logs_with_open_change(membership, reports).filter(|_| is_stuck);
     // Nothing was acknowledged after that. A quorum can now pass one log by, so two must reach it.
-    if open_change.is_some_and(|at| stopped.is_empty() || running.iter().filter(|reach| **reach >= at).count() < 2) {
+    if open_change.is_some_and(|logs| stopped.is_empty() || logs < 2) {
         return Err(Obstacle::OpenChange);
     }
     let needed = quorum + usize::from(is_too_few || open_change.is_some());
     Ok(stopped.into_iter().map(|(_, address, ..)| address.clone()).take(needed.saturating_sub(running.len())).collect())
 }
 
-/// The index of the last change of members, if the best log that runs has yet to note that it is committed.
-fn open_change(membership: &Membership, reports: &BTreeMap<String, Report>) -> Option<u64> {
+/// If the best log that runs has yet to note that its last change of members is committed: how many that run have that change.
+/// One that ends in another term may have other entries at the same indexes.
+fn logs_with_open_change(membership: &Membership, reports: &BTreeMap<String, Report>) -> Option<usize> {
     let logs = membership.voters().filter_map(|voter| reports.get(&voter.address));
     let running = logs.filter(|report| matches!(report.state, VoterState::Running { .. }));
-    let best = running.max_by_key(|report| (report.reach, !report.has_open_change))?;
-    best.has_open_change.then_some(best.members_changed_at)
+    let best = running.clone().max_by_key(|report| (report.term, report.reach, !report.has_open_change))?;
+    best.has_open_change
+        .then(|| running.filter(|it| it.term == best.term && it.reach >= best.members_changed_at).count())
 }
 
 /// Also names the members that are missing. `is_reached` tells whether a log that can start ends there or later.
@@ -317,6 +319,8 @@ mod tests {
             }
             let membership = Membership { as_of: 9, ..membership() };
             assert_eq!(who_resumes(&membership, &reports, 5, Duration::MAX, None).map(numbers), fourth);
+            of(&mut reports, 0).term += 1;
+            assert_eq!(who_resumes(&membership, &reports, 5, Duration::MAX, None), Err(Obstacle::OpenChange));
         }
     }
 

@@ -15,7 +15,7 @@ use super::host::{Host, Start};
 use super::known::{Known, OwnLog};
 use super::membership::{Call, DiskReport, MemberId, Membership, Question, Report, Reports, VoterState};
 use super::witness::Verdict;
-use crate::catalog::mark::Mark;
+use crate::catalog::mark::{LogEnd, Mark};
 use crate::config::Peering;
 use crate::disk::folder::Folder;
 use crate::{Error, Result};
@@ -243,7 +243,8 @@ impl<H: Host> Supervisor<H> {
         let is_learning = matches!(start, Start::Join(..));
         *process = Some(self.host.start(start)?);
         self.note(|known| {
-            known.reach = if let VoterState::Stopped(_, end) = known.state { end.index } else { 0 };
+            let end = if let VoterState::Stopped(_, end) = known.state { end } else { LogEnd::default() };
+            (known.resumed_in, known.reach) = (end.term, end.index);
             known.owed = None;
             known.memory.log.is_learning |= is_learning;
             known.state = VoterState::Running { id, has_leader: false };
