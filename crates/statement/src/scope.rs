@@ -185,11 +185,9 @@ impl Scope {
         let words = language::identifiers(&step.in_statement());
         let stays = |(at, column): (usize, &Shown)| column.position.as_ref().map_or(at >= width, |own| *own == at);
         if pinned.shown.iter().take(step.columns_taken()).enumerate().all(stays)
-            && !pinned
-                .shown
-                .iter()
-                .enumerate()
-                .any(|(at, column)| is_retyped(column) && (at < step.columns_taken() || words.contains(&column.name)))
+            && !pinned.shown.iter().any(|column| {
+                is_retyped(column) && (step.is_insert() || step.is_joined || words.contains(&column.name))
+            })
         {
             return Ok(());
         }

@@ -131,7 +131,7 @@ impl Binder<'_> {
                     && let Some(Err(lack)) =
                         self.relations.shown(&table.name).and_then(|all| Some(&all.get(place)?.position))
                 {
-                    if self.builder.lacking.get(&query.outputs[place].column) != Some(&(table.name.clone(), place)) {
+                    if !self.copies_lacking(&query.plan, query.outputs[place].column, &(table.name.clone(), place)) {
                         return Err(lack.clone());
                     }
                     query.outputs.pop();

@@ -53,6 +53,17 @@ impl Binder<'_> {
         (Plan::Scan { source: Source::Named(name.to_owned()), columns }, sources)
     }
 
+    /// Whether a column of the plan has only the values of the `lacking` one at this place in this relation.
+    pub(super) fn copies_lacking(&self, plan: &Plan, column: Column, lacking: &(String, usize)) -> bool {
+        self.builder.lacking.get(&column) == Some(lacking)
+            || plan.contains(&|node| {
+                let Plan::Union { inputs, columns } = node else { return false };
+                let in_all =
+                    |at: usize| inputs.iter().all(|input| self.copies_lacking(input, input.columns()[at], lacking));
+                columns.iter().position(|own| *own == column).is_some_and(in_all)
+            })
+    }
+
     /// The plan with NULL for the columns that its relations lack. It fails if its rows or their `needed` columns depend on one.
     pub(super) fn without_lacking_columns(&self, mut plan: Plan, needed: Vec<Column>) -> Result<Plan> {
         let is_lacking = |(position, _): &(usize, Column)| *position >= FIRST_LACKING;
