@@ -12,7 +12,7 @@ holders of a name's shard watch it too, and do what has stayed due.
 
 A [backup](bugs/slow_backup_holds_up_loads.md) held the permits of loads. A queue of its own would have left loads and scans of lakes to do the same.
 To count a store as a slow client would also have taken the statement out of the budgets of memory, and healthy loads wait for a store all the time.
-So a permit is overdue once its statement has waited for a second, and four times as long as it has computed.
+So a permit is overdue once its statement has waited for a second, and four times as long as it has computed. At first nothing bounded such permits, [which was wrong](bugs/stalled_store_lets_all_waiting_loads_in.md).
 
 The [turns of schedules](bugs/lake_outage_stops_all_scheduled_refreshes.md) cannot go by that, since the node that waits may not be the one that has the turn. They go by bucket.
 

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 830 are mended, and 60 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 831 are mended, and 60 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -552,8 +552,9 @@ Each has a page: how it showed, its cause, its fix and its test. 830 are mended,
 | [A regular expression could not be stopped](regular_expression_cannot_be_stopped.md) | Such searches are slower. Groups of a match whose bytes times the pattern's states pass 2²⁸ are refused with `54000`. |
 | [A session could make its node hold any amount of memory, a little at a time](session_state_passes_memory_limit.md) | A session keeps at most 1/32 of `--memory-mib` or 8 MiB, and all together an eighth. One user's many connections can fill that eighth, and others then keep only 32 KiB each. |
 | [A file that got shorter during its load made `COPY` spin for ever](shortened_file_hangs_the_load.md) |  |
-| [While a backup writes to a slow archive, a load from local files waits until it is nearly done](slow_backup_holds_up_loads.md) | Others wait for about a second. The statement that waits keeps its buffers beside theirs. |
+| [While a backup writes to a slow archive, a load from local files waits until it is nearly done](slow_backup_holds_up_loads.md) | Others wait for about a second. The statement that waits keeps its buffers beside theirs. So this goes [for only as many permits as a queue has](stalled_store_lets_all_waiting_loads_in.md), and two backups to a stalled store can still hold up loads. |
 | [A one-row `UPDATE` never commits beside a few analysts and three captures, though it is quick beside either](small_write_waits_behind_starved_work.md) | More long statements may each have one job in memory: up to two more every 2 s. |
+| [A stall of an object store lets all waiting loads in at once, and they then fail for memory](stalled_store_lets_all_waiting_loads_in.md) | Beyond that, a stalled store holds up others again. |
 | [A node ignored a SIGINT or SIGTERM that came just as it began to serve](stop_signal_is_lost_between_two_waits.md) |  |
 | [An analyst's tiny captures filled every node's memory for good](stored_captures_pass_memory_limit.md) | A new capture or scenario adds up the sizes of all names. Those that commit at the same moment do not see each other, and a folder that is over the bound already is still read whole. |
 | [A few sweeps at once waited a minute for each other, and some failed](sweeps_deadlock_each_other.md) |  |

@@ -12,4 +12,4 @@ Found by: a tester (a model) of the operator's tools
 
 **Test.** `a_job_that_waits_for_a_store_keeps_out_only_its_own_statement` in `scheduler`, and `bugs/timed/slow_backup_holds_up_loads.py`.
 
-**Cost.** Others wait for about a second. The statement that waits keeps its buffers beside theirs.
+**Cost.** Others wait for about a second. The statement that waits keeps its buffers beside theirs. So this goes [for only as many permits as a queue has](stalled_store_lets_all_waiting_loads_in.md), and two backups to a stalled store can still hold up loads.

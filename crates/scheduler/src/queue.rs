@@ -7,7 +7,8 @@
 //! - **A permit that has been used for a whole quantum is overdue.** It still counts against its own statement, but no
 //!   longer against others, whose jobs then share the cores with it. Jobs of the usual length never get that far, so they
 //!   run one after another, in little memory. A permit is also overdue while its statement is held up by its client,
-//!   and once it has mostly been spent waiting for an outside store.
+//!   and once it has mostly been spent waiting for an outside store. The latter goes for only as many as may run, since
+//!   they all go on together when the store answers.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -167,8 +168,9 @@ impl Queue {
         if let Some((place, lease)) = state.next_to_share() {
             return Some((state.waiters.remove(place), Permit { _lease: lease }));
         }
-        let (overdue, running): (Vec<_>, Vec<_>) =
+        let (mut overdue, mut running): (Vec<_>, Vec<_>) =
             state.holders.iter().partition(|holder| holder.is_overdue(self.0.quantum));
+        overdue.extend(running.extract_if(.., |holder| holder.has_waited_for_a_store()).take(self.0.running_max));
         let free = self.0.running_max.saturating_sub(running.len());
         let own_overdue =
             |waiter: &Waiter| overdue.iter().filter(|holder| Arc::ptr_eq(&holder.account, &waiter.account)).count();
@@ -223,11 +225,16 @@ impl State {
 impl Holder {
     /// The clock alone would blame a job that is starved, and processor time alone one whose statement has many cores.
     fn is_overdue(&self, quantum: Duration) -> bool {
-        let computed = self.account.cpu_time() - self.cpu_time_before;
-        let store_wait = self.account.store_requests.lock().waited().saturating_sub(self.store_wait_before);
-        (computed >= quantum && self.since.elapsed() >= quantum)
-            || self.account.is_held_up_by_client()
-            || store_wait >= STORE_WAIT_MIN.max(computed * STORE_WAIT_IN_CPU_TIMES)
+        (self.computed() >= quantum && self.since.elapsed() >= quantum) || self.account.is_held_up_by_client()
+    }
+
+    fn has_waited_for_a_store(&self) -> bool {
+        let waited = self.account.store_requests.lock().waited().saturating_sub(self.store_wait_before);
+        waited >= STORE_WAIT_MIN.max(self.computed() * STORE_WAIT_IN_CPU_TIMES)
+    }
+
+    fn computed(&self) -> Duration {
+        self.account.cpu_time() - self.cpu_time_before
     }
 }
 

@@ -244,3 +244,13 @@ async fn a_job_that_waits_for_a_store_keeps_out_only_its_own_statement() {
     let other = queue.permit().map(|_| "another").boxed();
     assert_eq!(select_all([second, other]).await.0, "another");
 }
+
+#[tokio::test]
+async fn a_store_that_stalls_lets_in_only_as_many_more_jobs_as_may_run() {
+    let (queue, mut stalled) = (Queue::new("tests", 1, 10, NEVER), vec![]);
+    for load in [(); 2].map(|()| Account::current()) {
+        let permit = load.govern(queue.permit()).await.unwrap();
+        stalled.push((permit, load.spawn::<()>(Priority::Bulk, scheduler::await_store(std::future::pending()))));
+    }
+    assert!(tokio::time::timeout(Duration::from_millis(1500), queue.permit()).await.is_err());
+}

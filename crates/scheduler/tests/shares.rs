@@ -1,7 +1,7 @@
-//! A process of its own, since it keeps to one core. Only its own processor time is compared, and no clock.
+//! A process of its own, since it keeps to one core.
 #![cfg(target_os = "linux")]
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use scheduler::{Account, HEAD_START, Priority};
 
@@ -32,11 +32,15 @@ async fn bulk_work_keeps_a_share_beside_scans_that_never_end() {
     let scans = [Priority::Scan; 6].map(start);
     let scanned = || scans.iter().map(|(scan, _)| scan.cpu_time()).sum::<Duration>();
     until(&|| scanned() > Duration::from_millis(300)).await;
-    let (before, paused_before) = (capture.cpu_time(), times_asleep("scan"));
+    let (before, paused_before, began) = (capture.cpu_time(), times_asleep("scan"), Instant::now());
     until(&|| scanned() > Duration::from_millis(1300)).await;
     // Where another process takes the core that is left, the scans can do no more than leave it.
     let (got, pauses) = (capture.cpu_time() - before, (times_asleep("scan") - paused_before) / scans.len());
-    assert!(got > Duration::from_millis(150) || pauses > 15, "{got:?} beside a second of scans, in {pauses} pauses");
+    let is_core_shared = began.elapsed() > got + Duration::from_millis(1100);
+    assert!(
+        got > Duration::from_millis(150) || (is_core_shared && pauses > 15),
+        "{got:?} beside a second of scans, in {pauses} pauses"
+    );
 }
 
 /// How often the threads of a pool have left their core of their own accord.

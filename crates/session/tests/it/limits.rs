@@ -1,6 +1,6 @@
 //! More work than a node has cores or memory for.
 
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 
 use crate::node::Node;
 use crate::sessions::ENDLESS;
@@ -60,6 +60,8 @@ async fn a_shard_that_does_not_fit_the_memory_for_results_is_read_and_written_in
         client.run(sql).await;
     }
     assert_eq!(client.run("SELECT count(*), sum(n), sum(k) FROM t").await, "399600|79920000000|799200");
+    let Ok(session::Outcome::Rows(rows)) = client.execute("TABLE t").await else { panic!("it is not read out") };
+    assert_eq!(rows.batches.try_fold(0, async |count, batch| Ok(count + batch.rows)).await, Ok(399_600));
     client.run("CREATE TABLE u AS TABLE t UNION ALL SELECT 7, 0, '' UNION ALL SELECT * FROM t WHERE n < 3").await;
     assert_eq!(client.run("SELECT count(*), sum(n) FROM u").await, "399603|79920000010");
     assert_eq!(client.run("CREATE TABLE v AS TABLE t LIMIT 333333").await, "SELECT 333333");

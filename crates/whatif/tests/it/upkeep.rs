@@ -105,7 +105,8 @@ fn a_purge_waits_for_room_for_one_capture_and_stops_no_others_schedule() -> Resu
     client.execute("ALTER CAPTURE c REFRESH EVERY '1 second'; INSERT INTO t VALUES (5)")?;
     await_answer(client, "TABLE c", "7")?;
     assert_eq!(client.execute("SELECT count(*) FROM whatif.pending WHERE name = 'large'")?.scalar(), Some("1"));
-    Ok(())
+    service.restart_with(0, &[("FAILPOINTS", "purge::large=off")])?;
+    await_answer(&mut service.connect(0)?, "SELECT min(n) FROM large", "2")
 }
 
 #[test]
