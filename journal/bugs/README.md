@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 831 are mended, and 60 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 833 are mended, and 60 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -180,6 +180,7 @@ Each has a page: how it showed, its cause, its fix and its test. 831 are mended,
 | [An array on `pg_catalog` was spelt in Arrow's way](array_on_pg_catalog_is_misspelt.md) |  |
 | [A parameter that is declared `text[]` is compared as one text](array_parameter_is_taken_for_a_text.md) | `SELECT $1` and `concat($1)` of an array gave its text as it was sent, and are refused now. Cast it to text. |
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
+| [Audit lines that were read come again after a clean restart](audit_lines_that_were_read_come_again.md) |  |
 | [An axis and a statement's question still read today's rows in two shapes](axis_and_question_still_read_todays_table.md) | `42P09` also comes if a statement's subquery reads a capture with another version of that table. |
 | [An axis read today's rows if the capture was asked by `why_not()` or `trace()`](axis_beside_why_not_or_trace_reads_todays_table.md) |  |
 | [A sweep's axis missed a column that was added since the capture](axis_misses_a_column_added_since_the_capture.md) | It goes by words, so another table's column of that name is refused too. |
@@ -658,6 +659,7 @@ Each has a page: how it showed, its cause, its fix and its test. 831 are mended,
 | [Two `GRANT`s of roles at once both succeed, and make a cycle](two_grants_make_a_cycle_of_roles.md) |  |
 | [A purge that was finished without its client left no audit line](unattended_purge_leaves_no_audit_line.md) |  |
 | [Whoever may read a view can read the whole table behind it, with a `what_if()` beside the view](view_lends_its_whole_table_beside_what_if.md) | An analyst's scenario collects each statement's names once more. |
+| [A user without the table reads each customer's fee through `lag(fee) OVER (ORDER BY id, fee)`](window_ordered_by_id_and_fee_singles_out_a_customer.md) |  |
 
 ## Mended: refusals and waits under faults
 

@@ -208,7 +208,7 @@ fn keep_backlog(path: &Path) {
         let lines = queue.lines_from(if kept.is_some() { queue.safe_bytes() } else { start });
         drop(queue);
         start_bytes = save(path, &lines, kept.is_some()).ok().map(|()| start);
-        QUEUE.lock().saved_bytes = queued_before;
+        (QUEUE.lock().saved_bytes, may_exist) = (queued_before, true);
     }
 }
 
@@ -240,7 +240,14 @@ mod tests {
             }
             Log::await_on_disk().await;
         }
-        let saved = fs::read(&path).and_then(|saved| fs::remove_file(&path).map(|()| saved)).unwrap();
+        let saved = fs::read(&path).unwrap();
         assert_eq!(Vec::from_iter(saved.into_iter().step_by(1 << 20)), b"cde");
+        QUEUE.lock().written_bytes = 5 << 20;
+        let removal = async {
+            while fs::exists(&path).unwrap() {
+                tokio::time::sleep(TICK).await;
+            }
+        };
+        timeout(Duration::from_secs(60), removal).await.expect("it goes once all is read");
     }
 }

@@ -112,9 +112,8 @@ impl<'a> Lineage<'a> {
             }
             Plan::Window { window, .. } => {
                 let mut order = Vec::from_iter(window.order.iter().map(|key| key.column));
-                if self.of(operator.exprs().into_iter().flat_map(Expr::columns)).is_subset(&self.of(order.clone())) {
-                    order.clear();
-                }
+                let read = self.of(operator.exprs().into_iter().flat_map(Expr::columns));
+                order.retain(|key| read.iter().any(|origin| self.of([*key]) != [*origin].into()));
                 hidden.extend(window.partition.iter().chain(&order).filter(|key| !is_shown(key)));
             }
             Plan::Extend { column, value, .. } => match &mut shown {

@@ -571,8 +571,8 @@ fn a_value_is_scaled_by_bands_of_a_by_column_without_the_table() {
 fn a_hidden_group_is_not_chosen_by_a_fraction_or_by_a_windows_order() {
     let Company { mut admin, mut ann, service: _service, .. } = company(1);
     admin.execute("CREATE TABLE t AS SELECT 1::float8 AS f, 1.0 AS d, 1 AS n, 5 AS fee").unwrap();
-    let outcomes = [("f", "FROM t GROUP BY f"), ("d", "FROM t GROUP BY d"), ("n", "OVER (ORDER BY n) FROM t")].map(
-        |(key, rest)| {
+    let outcomes = [("f", "FROM t GROUP BY f"), ("d", "FROM t GROUP BY d"), ("n", "OVER (ORDER BY n, fee) FROM t")]
+        .map(|(key, rest)| {
             let capture =
                 format!("CREATE CAPTURE {key} AS SELECT max(sum) FROM (SELECT sum(fee) {rest}) b ALLOW (ALL)");
             admin.execute(&format!("{capture}; GRANT SELECT ON {key} TO ann")).unwrap();
@@ -580,8 +580,7 @@ fn a_hidden_group_is_not_chosen_by_a_fraction_or_by_a_windows_order() {
                 .map(|step| {
                     ann.run(&format!("WHAT IF ({step}) TABLE {key}")).unwrap().err().map_or(String::new(), |it| it.code)
                 })
-        },
-    );
+        });
     assert_eq!(outcomes, [["42501", "42501", ""]; 3]);
 }
 
