@@ -1,16 +1,18 @@
-# dbt's snapshots and incremental models fail once a source's `varchar` is widened
+# dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened
 
-State: mended
+State: open
 Class: refused
 Found by: a tester (a model) of the operator's tools, and clients and connectors
 
 **How it showed.** dbt then sends `ALTER TABLE … DROP COLUMN … CASCADE`, which got `42601` at every run.
 
-**Cause.** The parser takes no `CASCADE` there.
+**Cause.** Nothing records which columns a view reads.
 
-**Fix.** `CASCADE` drops the views that are sure to read the column, and those that are sure not to go on.
-As on PostgreSQL, dbt misses a dropped view in that run, and makes it again in the next.
+**Fix.** In part: `CASCADE` is taken, and gets `2BP01` if the table has a view.
+To tell a view's columns from its text was tried, and undone. It dropped views that had the column's name only as a type or a function, and let a list of names on a join slide to a hidden column. The binder has to tell them.
 
-**Test.** `golden/drop_column_cascades.slt`.
+**Way round.** Drop the views first. dbt makes them again.
 
-**Cost.** A view whose text does not tell, as with a `*` that does not show the column, is not dropped on a doubt. It gives `2BP01`, and has to be dropped by hand.
+**Test.** `bugs/open/refused/dbt_cannot_widen_a_varchar.py`.
+
+**Cost.** None.

@@ -8,7 +8,7 @@ Found by: a tester (a model) of lakes and files
 
 **Cause.** A view is bound to all its tables' columns, and nothing keeps a lake from dropping one.
 
-**Fix.** A view goes on without a lost column that its text neither names nor can take by place.
+**Fix.** A view goes on without a lost column that its text neither names nor can take by place. One with a question or an inner list of names is still refused.
 
 **Test.** `LaterColumns` in `whatif/tests/clients/lakes/test_names_and_types.py`.
 

@@ -64,6 +64,7 @@ impl Shape {
             {
                 Type::Text
             }
+            Some(time) if has_a_label(time) => Type::Text,
             Some(_) => Type::Timestamptz,
             None if ["t", "f"].contains(&text)
                 || ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(text)) =>
@@ -83,6 +84,14 @@ impl Shape {
             Shape::Of(ty) => ty,
         }
     }
+}
+
+/// Whether it has a word that could at most be a zone's abbreviation. `East` is more often a region than Easter Island's time.
+fn has_a_label(time: &str) -> bool {
+    let is_of_a_time = |word: &str| {
+        ["", "t", "z", "utc", "gmt", "am", "pm", "bc", "ad"].iter().any(|it| it.eq_ignore_ascii_case(word))
+    };
+    !time.contains('/') && !time.split(|it: char| !it.is_ascii_alphabetic()).all(is_of_a_time)
 }
 
 /// Whether the two are written alike, as the ends of a span of time are.

@@ -55,7 +55,6 @@ pub enum Alteration {
     DropColumn {
         column: Name,
         if_exists: bool,
-        cascade: bool,
     },
     RenameColumn {
         column: Name,

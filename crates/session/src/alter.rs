@@ -5,7 +5,7 @@
 
 use algebra::Distribution;
 use exact::{Code, Column, Error, Expr, Function, Result};
-use language::{AlterTable, Alteration, DropNames, Name, Table, TableColumn, Written};
+use language::{AlterTable, Alteration, Name, Table, TableColumn, Written};
 use load::Loader;
 use statement::Call;
 use tables::{Entry, Kind, unknown};
@@ -87,8 +87,6 @@ struct Shape<'a> {
     values: Vec<Expr>,
     /// The old positions of the columns that are dropped.
     dropped: Vec<usize>,
-    /// Those of them that take their views along.
-    cascading: Vec<usize>,
     /// The same of those that get another type, or other values.
     retyped: Vec<usize>,
 }
@@ -96,22 +94,21 @@ struct Shape<'a> {
 impl Shape<'_> {
     fn of(old: &Entry) -> Shape<'_> {
         let values = (0..old.table.columns.len()).map(|position| old.table.column(position).into()).collect();
-        Shape { old, table: old.table.clone(), values, dropped: vec![], cascading: vec![], retyped: vec![] }
+        Shape { old, table: old.table.clone(), values, dropped: vec![], retyped: vec![] }
     }
 
     fn apply(&mut self, call: &Call, alteration: &Alteration) -> Result<()> {
         match alteration {
             Alteration::SetDefault { column, .. } => column_mut(&mut self.table, column)?.set_default(None)?,
             Alteration::SetNotNull { column, .. } => column_mut(&mut self.table, column)?.not_null = false,
-            Alteration::DropColumn { column, if_exists: true, .. } if !has(&self.table, &column.text) => {
+            Alteration::DropColumn { column, if_exists: true } if !has(&self.table, &column.text) => {
                 call.notice(format!("column \"{}\" does not exist, skipping", column.text));
             }
-            Alteration::DropColumn { column, cascade, .. } => {
+            Alteration::DropColumn { column, .. } => {
                 let position = self.table.position(column)?;
                 self.table.columns.remove(position);
                 self.values.remove(position);
                 self.dropped.push(self.old.table.position(column)?);
-                self.cascading.extend(self.dropped.last().filter(|_| *cascade));
             }
             Alteration::SetType { column, to, using } => self.retype(column, to, using.as_ref())?,
             Alteration::AddColumn { column, if_not_exists } if has(&self.table, &column.name) => {
@@ -155,15 +152,12 @@ impl Shape<'_> {
 
     /// Rewrites the table if it has to.
     async fn into_entry(self, call: &Call, loader: &Loader) -> Result<Entry> {
-        let Shape { old, table, values, dropped, cascading, retyped } = self;
+        let Shape { old, table, values, dropped, retyped } = self;
         if dropped.is_empty() && retyped.is_empty() {
             return Ok(if table == old.table { old.clone() } else { old.altered(table) });
         }
         for position in dropped.iter().chain(&retyped) {
-            match cascading.contains(position) {
-                true => drop_views_of(call, old, *position).await?,
-                false => check_unused(call, old, *position).await?,
-            }
+            check_unused(call, old, *position).await?;
         }
         if table.columns.is_empty() {
             return Err(Error::unsupported("a table without columns"));
@@ -193,35 +187,12 @@ pub(crate) async fn check_unused(call: &Call, entry: &Entry, position: usize) ->
     for view in call.transaction.views_over(entry.id).await? {
         let mut inputs = view.view().into_iter().flat_map(|view| &view.inputs);
         if inputs.any(|input| input.columns.iter().any(|column| column.id == id)) {
-            return Err(may_depend(&view, column));
+            let message = format!("view {} may depend on column \"{column}\"", view.table.name);
+            return Err(
+                Error::new(Code::new(b"2BP01"), message).with_hint("Drop the view, and create it again afterwards.")
+            );
         }
     }
-    check_is_no_partition_key(entry, position)
-}
-
-/// Drops the views that are sure to read the column, and keeps those that are sure not to. Any other is an error.
-async fn drop_views_of(call: &Call, entry: &Entry, position: usize) -> Result<()> {
-    let (column, id) = entry.column_ids().nth(position).expect("it has the column");
-    let mut names = vec![];
-    for view in call.transaction.views_over(entry.id).await? {
-        match view.reads_column(id)? {
-            Some(true) => names.push(Name { text: view.table.name.clone(), position: 1 }),
-            Some(false) => {}
-            None => return Err(may_depend(&view, column)),
-        }
-    }
-    check_is_no_partition_key(entry, position)?;
-    names.iter().for_each(|name| call.notice(format!("drop cascades to view {}", name.text)));
-    crate::drop::drop(call, &DropNames { kind: Kind::View, names, if_exists: false, cascade: true }).await.map(drop)
-}
-
-fn may_depend(view: &Entry, column: &str) -> Error {
-    let message = format!("view {} may depend on column \"{column}\"", view.table.name);
-    Error::new(Code::new(b"2BP01"), message).with_hint("Drop the view, and create it again afterwards.")
-}
-
-fn check_is_no_partition_key(entry: &Entry, position: usize) -> Result<()> {
-    let column = &entry.table.columns[position].name;
     let partition_by = entry.version().and_then(|version| version.partition_by.as_ref());
     if partition_by.into_iter().flat_map(Expr::columns).any(|read| read.id as usize == position) {
         return Err(Error::new(Code::new(b"42P16"), format!("column \"{column}\" is part of the partition key")));

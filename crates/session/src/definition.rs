@@ -117,7 +117,7 @@ pub(crate) async fn create_view(
         true => query,
         false => format!("SELECT * FROM ({query}) AS query ({})", columns.join(", ")),
     };
-    let called = call.transaction.called_in(&query, resolver.search_path).await?;
+    let called = call.transaction.called_in(View::as_written(&query), resolver.search_path).await?;
     let view = View { has_lasting_types, called, is_written: true, ..call.transaction.view_of(query).await? };
     if !is_temporary(name) && view.inputs.iter().chain(&view.asked).any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use exact::Result;
-use language::{Command, Mention, Statement, columns_written, identifiers};
+use language::{Command, Mention, Statement, identifiers};
 
 use crate::entry::Entry;
 use crate::records::{Id, View};
@@ -19,44 +19,22 @@ impl View {
 }
 
 impl Entry {
-    /// Whether a view needs the column with this id. Absent if its text does not tell, as where a `*` may take it unseen.
-    pub fn reads_column(&self, id: Id) -> Result<Option<bool>> {
-        let Some(view) = self.view() else { return Ok(None) };
-        // A query may only look as if it had such a list.
-        let query =
-            Some(View::as_written(&view.query)).filter(|it| Statement::parse(it).is_ok()).unwrap_or(&view.query);
-        let (mentions, bindings) = (mentions_with_own_stars(query)?, || view.inputs.iter().chain(&view.asked));
-        let mut answer = Some(false);
-        for binding in bindings() {
-            let Some(place) = binding.columns.iter().position(|column| column.id == id) else { continue };
-            let name = &binding.columns[place].name;
-            let is_written = columns_written(query, &mentions, &binding.name, &|_, _| false).contains(name);
-            let is_taken = mentions.iter().any(|it| it.name == binding.name && place < it.columns_taken);
-            let is_shown = is_taken && self.table.columns.iter().any(|column| column.name == *name);
-            let has_namesake = bindings().flat_map(|it| &it.columns).any(|it| it.name == *name && it.id != id);
-            if (is_written || is_shown) && !has_namesake {
-                return Ok(Some(true));
-            }
-            answer = answer.filter(|_| !is_written && !is_taken);
-        }
-        Ok(answer)
+    /// Whether it is a view that is sure to mean the same without this column of a relation: its text has no such word, and
+    /// nothing that goes by the places of that relation's columns.
+    pub(crate) fn does_without(&self, relation: &str, column: &str) -> Result<bool> {
+        let Some(query) = self.view().map(|view| View::as_written(&view.query)) else { return Ok(false) };
+        let Ok(Statement { command: Command::Select { select, .. }, .. }) = Statement::parse(query) else {
+            return Ok(false);
+        };
+        let words = identifiers(query);
+        let may_need_it = words.contains(column)
+            || words.contains("natural")
+            || select.has_column_list()
+            || select.has_star_over(relation)
+            || Mention::all_in(query)?.iter().any(|it| it.name == relation && it.columns_taken > 0)
+            || !Mention::in_questions(query)?.is_empty();
+        Ok(!may_need_it)
     }
-}
-
-/// As [`Mention::all_within`], but outside its questions a `*` counts only for the relations that it stands over.
-fn mentions_with_own_stars(query: &str) -> Result<Vec<Mention>> {
-    let mut mentions = Mention::all_within(query)?;
-    if let Command::Select { select, .. } = Statement::parse(query)?.command
-        && !identifiers(query).contains("natural")
-    {
-        for plain in Mention::all_in(query)?.into_iter().filter(|it| !select.has_star_over(&it.name)) {
-            mentions
-                .iter_mut()
-                .filter(|it| it.position() == plain.position())
-                .for_each(|it| it.columns_taken = plain.columns_taken);
-        }
-    }
-    Ok(mentions)
 }
 
 impl Transaction {

@@ -216,7 +216,7 @@ impl Writer<'_> {
             let now = entry.column_ids().find(|now| if goes_by_id { now.1 == *id } else { now.0 == name });
             match now {
                 Some((now, _)) => columns.push((now, name.as_str())),
-                None if goes_by_id && holder.reads_column(*id)? == Some(false) => {}
+                None if entry.external().is_some() && holder.does_without(&binding.name, name)? => {}
                 None => return Err(Mismatch::Gone.of_column(name, &binding.name, holder)),
             }
         }

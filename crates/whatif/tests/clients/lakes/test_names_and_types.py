@@ -178,6 +178,7 @@ class LaterColumns(lake.LakeTest):
         self.run_sql("CREATE VIEW fees (fee, plans) AS SELECT fee, count(*) FROM t GROUP BY 1")
         needing = ["TABLE t", "SELECT b FROM t AS u (a, b)", "SELECT (SELECT note FROM t) FROM (SELECT 5 AS note) o"]
         needing.append("SELECT fee FROM t NATURAL JOIN (SELECT 5 AS note) o")
+        needing.append("SELECT b FROM (t CROSS JOIN (SELECT 1) o) AS j (a, b)")
         for number, query in enumerate(needing):
             self.run_sql(f"CREATE VIEW v{number} AS {query}")
         table.table.update_schema().delete_column("note").commit()
@@ -309,6 +310,10 @@ class Folders(lake.LakeTest):
             self.attach("t", table)
             self.add(table, f"k={later}")
             self.assert_fails("TABLE t", "55000", "another type")
+
+    def test_a_date_and_a_word_are_no_instant(self):
+        self.attach("t", Parquet(FOLDER, pa.table({"n": [1], "batch": ["2026-01-31 East"]}), "batch"))
+        self.assertEqual(self.rows("SELECT batch FROM t"), [("2026-01-31 East",)])
 
     def test_two_spellings_of_a_fraction_are_not_made_one_value(self):
         table = Parquet(FOLDER, pa.table({"n": [1], "app": ["1.1"]}), "app")
