@@ -154,3 +154,7 @@ A tester (a model) who wrote none of them found the first six stricter. Nobody e
 | The portable unpacker | It is compared on all 32 bits. |
 | `promises/planted/run` | Each complaint must be absent from a run without its bug. The patterns are as wide as before. |
 | `it/fuzz.rs` | Ways are excused by name, and a fixed seed must take "Bracketed" and "the day of". None of 1,290 cases took "the hour of". "Did without" depends on a race. |
+
+`promises/planted/run` was stopped after ten of its eighteen bugs, on a busy machine and a build with little optimisation. Each drew its complaint: `skipped-sync`, `two-copies`,
+`shard-left-out`, `voter-without-catching-up`, `commit-in-one-zone`, `lease-from-the-answer`, `mask-unseen`, `terms-unmasked`, `layer-left-out` and `level-of-an-old-version`.
+The lease's control was not run. An eleventh, `restore-shows-its-lots`, is unproved: its control broke P86 too, since the check then left the name `order` unquoted.
