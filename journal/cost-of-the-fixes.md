@@ -16,6 +16,19 @@ A figure is the gain over a rerun in DuckDB, in each run. No scenario failed.
 
 Only for Larkspur's slowest tenth are the ranges apart. The cause was not sought.
 
+The same for e664c956, which has the shares of the cores and the watch on links, with seed 5302:
+
+| | b1025e53 | e664c956 |
+|---|---|---|
+| All, median | 73.0, 65.6, 71.4 | 63.7, 68.3, 78.7 |
+| All, slowest tenth | 7.9, 8.3, 9.4 | 7.1, 7.7, 6.8 |
+| Larkspur, median | 129, 120, 163 | 128, 125, 126 |
+| Larkspur, slowest tenth | 11.4, 11.1, 14.6 | 13.3, 11.1, 10.7 |
+| cliffs, median | 57, 50, 49 | 49, 54, 61 |
+| tariffs, median | 59, 56, 55 | 53, 46, 47 |
+
+The ranges are apart for the slowest tenth of all and for tariffs, each about 15% lower. Neither was profiled.
+
 ## After 0.2
 
 Version 0.2 (014bd24, old) against cb966b7 (new), on Larkspur's captures and scenarios. Later commits were not measured.
