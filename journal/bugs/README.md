@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 833 are mended, and 63 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 833 are mended, and 67 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -18,11 +18,14 @@ Each has a page: how it showed, its cause, its fix and its test. 833 are mended,
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [Two named scenarios with the same question get one answer, for two captures](named_scenarios_share_a_question_across_captures.md) | wrong |
+| [A question in a sweep's axis fills in a column's captured default](question_in_an_axis_takes_a_columns_old_default.md) | wrong |
 | [A view of `answer()`, or of `what_if()` in rarer spellings, swaps columns once its capture is replaced](view_of_answer_or_dollar_quoted_what_if_still_swaps_columns.md) | wrong |
+| [A view with a list of names over `TABLE what_if(…)` swaps its columns](view_with_names_over_table_what_if_swaps_columns.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [A node can be resident at a quarter above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
+| [Under `ALLOW (ALL)`, a window that reads only its order lets a grantee read single rows](rank_by_id_times_the_fee_singles_out_a_customer.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [If a firewall closes only a voter's client port, every write takes ten seconds, and health is well](every_write_waits_for_a_voter_whose_port_is_closed.md) | faults |
@@ -52,6 +55,7 @@ Each has a page: how it showed, its cause, its fix and its test. 833 are mended,
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A statement's question is refused if two captures have different versions of its table](question_is_refused_beside_captures_of_two_versions.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
+| [A lake's view with an unrelated `*` or list of names breaks when another column goes](refresh_columns_breaks_a_view_with_any_list_or_star.md) | refused |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
