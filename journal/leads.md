@@ -13,10 +13,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - `CREATE OR REPLACE CAPTURE c CLONE c` may undo an `ALTER … ALLOW` that overlaps it.
 - An administrator's replacement takes back a capture that was given to an analyst while it ran. A serial order allows that.
 
-## Could leak
-
-- A user without the table can still insert a key under a hidden `ORDER BY id LIMIT 3`, and under `sum(fee * rank)`.
-
 ## Could hang or starve
 
 - One lost piece voids a level that lies beside its shards, and the scans that follow starve its remaking. That may be why [scans back up](bugs/scans_back_up_during_repair.md). A trial showed it only at times, and its control has failed.

@@ -8,6 +8,7 @@
 //! To set a key, or to insert a row, also picks the rows that are then joined: `SET id = 7` leaves only the calls of customer 7.
 //! `SET plan_id = 7` is the same statement, and only the owner can tell the two apart. So that too takes a line which names it.
 
+mod hidden_keys;
 mod links;
 
 use std::collections::BTreeSet;
@@ -43,11 +44,11 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
             );
             return Err(refusal(denied, column, hint));
         }
-        for Link { own: (table, position), other, .. } in
+        for Link { own: (table, position), other, is_amount, .. } in
             Vec::from_iter(links.iter().filter(|it| it.own.0 == change.table))
         {
             let key = match &change.edit {
-                Edit::Update { set, .. } if set.iter().any(|(at, _)| at == position) => {
+                Edit::Update { set, .. } if !is_amount && set.iter().any(|(at, _)| at == position) => {
                     Some(declaration.tables[*table].columns[*position].name.as_str())
                 }
                 Edit::Insert { .. } => None,
@@ -61,7 +62,7 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
                 let line =
                     key.map_or(format!("INSERT INTO {table}"), |key| format!("UPDATE {table} SET {}", quote(key)));
                 let hint = format!(
-                    "ALL and SET * do not let you choose the key of a join or of a group that is not shown. The capture's owner can add {line}."
+                    "ALL and SET * do not let you choose the key of a join, or of a group or an order that is not shown. The capture's owner can add {line}."
                 );
                 return Err(refusal(denied, column, hint));
             }
@@ -143,11 +144,12 @@ fn reads(expr: &Expr, position: usize) -> bool {
 pub fn lines_that_join(entry: &Entry) -> Result<Vec<(&str, &str)>> {
     let Some(capture) = Capture::of(entry)? else { return Ok(vec![]) };
     let (written, mut lines) = (CreateCapture::parse(&entry.origin().expect("it is a capture").over_tables)?, vec![]);
-    for Link { own: (table, position), other, .. } in links(capture.query()) {
+    for Link { own: (table, position), other, is_amount, .. } in links(capture.query()) {
         let key = &capture.declaration.tables[table].columns[position].name;
         for class in capture.declaration.classes.iter().filter(|class| class.table == table) {
             let is_insert = class.action == Action::Insert;
-            if (is_insert || class.settable().contains(&position)) && written.names(table, (!is_insert).then_some(key))
+            if (is_insert || (!is_amount && class.settable().contains(&position)))
+                && written.names(table, (!is_insert).then_some(key))
             {
                 lines.push((class.text.as_str(), other.0));
             }

@@ -585,6 +585,60 @@ fn a_hidden_group_is_not_chosen_by_a_fraction_or_by_a_windows_order() {
 }
 
 #[test]
+fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin
+        .execute("CREATE TABLE t (id integer, region text, fee numeric(6,2), minutes integer, f float8, d numeric)")
+        .unwrap();
+    admin
+        .execute("INSERT INTO t VALUES (10, 'n', 11, 1, 1, 1), (20, 'n', 23, 2, 2, 2), (30, 's', 47, 3, 3, 3)")
+        .unwrap();
+    let weighted = |weight: &str| format!("SELECT sum(x), count(id) FROM (SELECT id, fee * {weight} AS x FROM t) w");
+    let ranked = |order: &str| format!("(SELECT *, rank() OVER (ORDER BY {order}) AS r FROM t) w");
+    let mut faults = vec![];
+    // Which are refused of an insertion, a new id and a scaled fee.
+    for (query, refused) in [
+        (weighted("row_number() OVER (ORDER BY id)"), "insert id"),
+        (weighted("(coalesce(lead(id) OVER (ORDER BY id), 40) - id)"), "insert id"),
+        (weighted("count(*) OVER (ORDER BY id RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING)"), "insert id"),
+        (format!("SELECT sum(fee) FROM {} WHERE r = 2", ranked("id")), "insert id"),
+        (format!("SELECT r % 2, sum(fee) FROM {} GROUP BY 1", ranked("id")), "insert id"),
+        (format!("SELECT fee, r FROM {}", ranked("id")), "insert id"),
+        ("SELECT fee FROM t ORDER BY id LIMIT 2".into(), "insert id"),
+        ("SELECT sum(fee), sum(minutes) FROM (SELECT * FROM t ORDER BY id OFFSET 1) w".into(), "insert id"),
+        ("SELECT sum(CASE WHEN a.id < b.id THEN a.fee END) FROM t a, t b".into(), "insert id"),
+        ("SELECT id % 2, sum(fee) FROM t GROUP BY id".into(), "insert id"),
+        ("SELECT count(id), sum(fee) FROM t GROUP BY id".into(), "insert id"),
+        ("SELECT region, fee FROM t ORDER BY fee DESC LIMIT 2".into(), "insert"),
+        ("SELECT region FROM t GROUP BY 1 ORDER BY sum(fee * minutes) LIMIT 1".into(), "insert"),
+        (format!("SELECT r <= 2, sum(fee), sum(minutes) FROM {} GROUP BY 1", ranked("fee")), "insert"),
+        (format!("SELECT sum(fee * r) FROM {}", ranked("fee")), ""),
+        (format!("SELECT id, fee * r FROM {}", ranked("id")), ""),
+        ("SELECT sum(fee) FROM (SELECT fee FROM t ORDER BY fee LIMIT 2) w".into(), ""),
+        ("SELECT region, sum(fee), rank() OVER (ORDER BY sum(fee)) FROM t GROUP BY 1".into(), ""),
+        ("SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee), sum(minutes) FROM t GROUP BY 1".into(), ""),
+        ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY fee), percentile_disc(0.5) WITHIN GROUP (ORDER BY d) FROM t".into(), ""),
+        ("SELECT coalesce(upper(region), 'all'), 'no. ' || id, sum(fee) FROM t GROUP BY ROLLUP (region, id)".into(), ""),
+        ("SELECT f, d, sum(fee), sum(sum(fee)) OVER (PARTITION BY f > 1 ORDER BY d) FROM t GROUP BY 1, 2".into(), ""),
+        ("SELECT DISTINCT f, d, id FROM t".into(), ""),
+    ] {
+        admin.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann")).unwrap();
+        let mut steps = vec![
+            ("insert", "INSERT INTO t VALUES (19, 'n', 0, 0, 0, 0)"),
+            ("id", "UPDATE t SET id = (id - 20) * (id - 20)"),
+            ("fee", "UPDATE t SET fee = fee * 2"),
+        ];
+        steps.retain(|(_, step)| {
+            let failure = ann.run(&format!("WHAT IF ({step}) TABLE c")).unwrap().err();
+            failure.inspect(|it| assert_eq!(it.code, "42501", "{query}")).is_some()
+        });
+        let got = Vec::from_iter(steps.iter().map(|(name, _)| *name)).join(" ");
+        faults.extend((got != refused).then(|| format!("{query}: {got}")));
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
+
+#[test]
 fn a_view_lends_its_table_to_a_write_to_that_table() {
     let Company { mut admin, mut ann, service: _service, .. } = company(1);
     admin.execute("GRANT SELECT ON northern TO ann; GRANT INSERT, DELETE ON customers TO ann").unwrap();
