@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 834 are mended, and 66 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 835 are mended, and 66 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -942,3 +942,9 @@ Each has a page: how it showed, its cause, its fix and its test. 834 are mended,
 | [A query with nested subqueries that could fail never ended](gates_of_nested_subqueries_multiply.md) | Such a subquery may fail though no row asks for it. |
 | [Loads from S3 fetched too much, and gave up within seconds](s3_loads_waste_requests_and_give_up_early.md) |  |
 | [Writes wait a second or two when a voter stops cleanly](writes_wait_for_a_stopped_voter.md) | A voter's node takes 2 to 3 s to stop, where another takes 1.2. |
+
+## Mended: faults of the checks
+
+| Bug | What the fix costs |
+|---|---|
+| [The test of dying relays can end before one of them has shards again](test_of_relays_races_a_nodes_return.md) |  |

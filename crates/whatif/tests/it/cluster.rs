@@ -76,6 +76,13 @@ pub fn await_health(service: &Service, node: usize) -> Result<()> {
     await_answer(service, node, "SELECT under_replicated FROM whatif.health", "0")
 }
 
+/// Returns once the first node gives work to all. Health alone does not tell: a node that was lost comes back without shards.
+pub fn await_all_at_work(service: &Service) -> Result<()> {
+    let at_work = "SELECT count(*) FROM whatif.nodes WHERE state = 'up' AND shards > 0";
+    await_answer(service, 0, at_work, &service.node_count().to_string())?;
+    await_health(service, 0)
+}
+
 /// The voters, by their place in cluster.json.
 fn voters(service: &Service, node: usize) -> Result<Vec<usize>> {
     let rows = service.connect(node)?.execute("SELECT sql FROM whatif.nodes WHERE voter")?.rows;

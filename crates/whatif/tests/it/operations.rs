@@ -107,6 +107,7 @@ fn other_nodes_log_a_statement_under_the_same_id() {
         service.restart_with(node, &[("WHATIF_LOG", "audit=info,cluster::gather=debug")]).unwrap();
         service.connect(node).unwrap();
     }
+    crate::cluster::await_all_at_work(&service).unwrap();
     let (mut connection, sql) = (service.connect(0).unwrap(), "SELECT sum(i) FROM n");
     prepare_endless(&mut connection);
     connection.execute(sql).unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bench::{Connection, Service};
 
 use crate::WHATIF;
-use crate::cluster::await_health;
+use crate::cluster::await_all_at_work;
 use crate::http::Http;
 
 const NODES: usize = 7;
@@ -185,7 +185,7 @@ fn a_node_that_dies_costs_a_shuffle_only_the_round_that_it_meets() {
     service.restart_with(victim, &[("FAILPOINTS", "shuffle::round=2*off->return")]).unwrap();
     let http = Http::enable(&mut service, "127.0.0.1", &[]);
     service.wait_until_listening(victim).unwrap();
-    await_health(&service, 0).unwrap();
+    await_all_at_work(&service).unwrap();
     let count = |name: &str| {
         let metrics = http.get("/metrics").1;
         let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use bench::{Connection, Service};
 
 use crate::WHATIF;
-use crate::cluster::await_health;
+use crate::cluster::{await_all_at_work, await_health};
 use crate::governing::scalar;
 
 const NODES: usize = 7;
@@ -76,6 +76,7 @@ fn two_relays_die_under_a_shuffle_and_under_an_insert() {
             service.restart_with(victim, &[("FAILPOINTS", &format!("exchange::relay={parcels}*off->return"))]).unwrap();
             await_health(&service, victim).unwrap();
         }
+        await_all_at_work(&service).unwrap();
         let mut client = connect(&service);
         let are_both_dead = (0..20).any(|_| {
             if is_insert {
