@@ -141,6 +141,12 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | `questions::points_targets_and_questions_in_statements…`, again | It expected an axis over moved columns to be refused. It now expects the captured value. |
 | `whatif-bench refreshes` | Stricter. Two errors were always equal. They must now have the same code, unless both are about data (class 22), where the order of the terms decides. |
 
+## Questions at their places
+
+| Check | What changed | The rule |
+|---|---|---|
+| `questions::points_targets_and_questions_in_statements_see_the_tables_as_captured` | A statement's question beside two versions gives rows, where it got `42P09`. That refusal is now demanded of an axis. | [A question in a statement is a subquery](a-question-and-its-place.md) |
+
 ## Restored in 0.5
 
 A tester (a model) who wrote none of them found the first six stricter. Nobody else has read the last.

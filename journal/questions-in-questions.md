@@ -12,5 +12,7 @@ inputs that set no parameter, that were taken by an inner input of the same name
 | The types of a question that reads an input | Those that hold its columns at each choice of the inputs' types, with no scale. | Those of the first point, to which later points would be rounded. |
 | A statement's question that no input reaches | Kept, by the statements before it. | Asking it at each of 100,000 points. |
 
+How a statement's question is matched with its rows [has since changed](a-question-and-its-place.md).
+
 **Left as it was.** A question is still resolved again when it runs, since its rights and its views are checked there. A tree that is resolved once would also
 save that work, and was not tried. An input that a statement has no value for stays open, so a session's scenario can use the input of a sweep in `FROM`.

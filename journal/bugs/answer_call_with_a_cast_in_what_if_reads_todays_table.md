@@ -1,6 +1,6 @@
 # `answer(CAST(… AS text))` in `what_if()` reads today's rows beside its twin in `FROM`
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the last mends to questions
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the last mends to questions
 
 **Cause.** The twins are asked once, over today's tables.
 
-**Fix.** A question's rows are kept by its text. Two fixes tagged the questions in a call's own text (`quoted::what_if`), and each missed some forms. The rows have to be kept for each place where a question stands, which was not built.
+**Fix.** A question is [asked at its place](../a-question-and-its-place.md), and no rows are kept by its text alone. The tags in a call's text are gone.
 
-**Way round.** Word one of the twins differently.
-
-**Test.** `bugs/open/wrong/answer_call_with_a_cast_in_what_if_reads_todays_table.py`.
+**Test.** `random_questions::a_statements_question_equals_a_subquery_whatever_is_beside_it`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Two named scenarios with the same question get one answer, for two captures
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the last mends to questions
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the last mends to questions
 
 **Cause.** The twins are asked once, with the pinned tables of both captures.
 
-**Fix.** A question's rows are kept by its text. Two fixes tagged the questions in a call's own text (`quoted::what_if`), and each missed some forms. The rows have to be kept for each place where a question stands, which was not built.
+**Fix.** A question is [asked at its place](../a-question-and-its-place.md), by the capture that takes its statement in.
 
-**Way round.** Word one of the twins differently.
-
-**Test.** `bugs/open/wrong/named_scenarios_share_a_question_across_captures.py`.
+**Test.** `random_questions::a_statements_question_equals_a_subquery_whatever_is_beside_it`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A question in a sweep's axis fills in a column's captured default
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes
 
 **Cause.** `Scope::check_places` compares places and types, and no defaults.
 
-**Fix.** None was tried. Name the column, or refresh the capture.
+**Fix.** A question's own statements are bound to the pinned version with today's defaults, lengths and `NOT NULL` (`Scope::as_declared_today`). The capture's statements before it keep those of then.
 
-**Test.** `bugs/open/wrong/question_in_an_axis_takes_a_columns_old_default.py`.
+**Test.** `random_questions::a_questions_own_statements_have_the_columns_of_today`.
 
 **Cost.** None.

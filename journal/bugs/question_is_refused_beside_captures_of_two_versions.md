@@ -1,6 +1,6 @@
 # A statement's question is refused if two captures have different versions of its table
 
-State: open
+State: mended
 Class: refused
 Found by: a reader (a model) of the changed checks
 
@@ -8,10 +8,8 @@ Found by: a reader (a model) of the changed checks
 
 **Cause.** A question is asked once for the whole statement, and its rows are kept by its text.
 
-**Fix.** None yet. It would have to be asked for each capture.
+**Fix.** A question is [asked at its place](../a-question-and-its-place.md), and so for each capture over its own version.
 
-**Way round.** Ask each capture by `what_if()` with a question of another wording, or refresh both.
+**Test.** `golden/question_is_asked_at_its_place.slt`, and `random_questions::a_statements_question_equals_a_subquery_whatever_is_beside_it`.
 
-**Test.** `bugs/open/refused/question_is_refused_beside_captures_of_two_versions.py`.
-
-**Cost.** None.
+**Cost.** It runs once for each capture that takes its statement in.

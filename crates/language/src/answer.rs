@@ -31,6 +31,14 @@ impl Answer {
         function_of(name).is_some()
     }
 
+    /// The statements of `what_if` or `sources`.
+    pub fn what_if(&self) -> Option<&WhatIf> {
+        match self {
+            Answer::WhatIf { what_if, .. } | Answer::Sources { what_if, .. } => Some(what_if),
+            Answer::Statement(_) => None,
+        }
+    }
+
     /// The question of this text, in which nothing is left to qualify.
     pub fn question(text: &str) -> Result<Statement> {
         quoted::question(text, None)
@@ -60,8 +68,7 @@ impl Answer {
 
     fn called(function: &str, texts: &[Option<String>], qualifier: Option<Qualifier>) -> Result<Answer> {
         let statements = |rest: &[Option<String>]| {
-            let [statements, capture] = [rest, texts].map(|all| all.iter().flatten().next().map_or("", String::as_str));
-            quoted::what_if(statements, capture, qualifier)
+            quoted::what_if(rest.iter().flatten().next().map_or("", String::as_str), qualifier)
         };
         let condition = |text: &Option<String>| quoted::condition(text.as_deref().unwrap_or("true"), qualifier);
         Ok(match (function, texts) {

@@ -52,8 +52,8 @@ pub use statement::{
     Layout, Reload, Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
 pub use syntax::{
-    Condition, Insert, Name, Select, Step, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote, quote_relation,
-    quote_with_schema,
+    Condition, Insert, Name, Select, Step, StepId, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote,
+    quote_relation, quote_with_schema,
 };
 pub use table::{Table, TableColumn};
 

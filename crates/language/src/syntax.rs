@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 
 use sqlparser::ast::{self, Visit, Visitor};
@@ -54,9 +55,21 @@ pub(crate) enum Inserted {
 #[derive(Clone, Debug, Default)]
 pub struct WhatIf(pub(crate) Arc<[Arc<Step>]>);
 
+/// Tells a statement, and its copies, from all others that this process has read, be they of the same words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StepId(u64);
+
+impl StepId {
+    pub(crate) fn next() -> StepId {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        StepId(NEXT.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
 /// One statement of a scenario.
 #[derive(Clone, Debug)]
 pub struct Step {
+    pub id: StepId,
     /// As written.
     pub text: String,
     /// As it was parsed, if it is a named scenario's and had to be written out.
@@ -69,6 +82,10 @@ pub struct Step {
     pub is_joined: bool,
     /// The values that the sweeps around it have given it. No input of a question that it is put under takes their place.
     pub inputs: Vec<crate::Coordinate>,
+    /// Whether it changes a pinned version as that version's capture does: with the defaults and constraints of then.
+    pub is_as_captured: bool,
+    /// Whether a statement further out runs it for the sake of its errors.
+    pub(crate) is_checked: bool,
     pub(crate) alias: Option<Name>,
     pub(crate) verb: Verb,
     pub(crate) origin: Origin,

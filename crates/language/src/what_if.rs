@@ -9,7 +9,7 @@ use exact::{Code, Error, Expr, Result, Type};
 use sqlparser::ast;
 
 use crate::limits::{MAX_SCENARIO_PARTS, too_complex};
-use crate::syntax::{Inserted, Origin, Step, Verb, is_input, reads_input, relations_in};
+use crate::syntax::{Inserted, Origin, Step, StepId, Verb, is_input, reads_input, relations_in};
 use crate::{Change, Coordinate, Declaration, Edit, Insert, Mention, Name, Relations, Scenario, Table, WhatIf, quote};
 
 impl WhatIf {
@@ -26,6 +26,11 @@ impl WhatIf {
     /// Its statements, in order.
     pub fn steps(&self) -> &[Arc<Step>] {
         &self.0
+    }
+
+    /// Whether this very statement is one of them.
+    pub fn has(&self, step: &Step) -> bool {
+        self.0.iter().any(|own| own.id == step.id)
     }
 
     /// Each statement, as written.
@@ -104,6 +109,20 @@ impl WhatIf {
         WhatIf(self.0.iter().map(checked).collect())
     }
 
+    /// For the question of the statement after them, which is taken in for a capture or else for the tables.
+    pub fn before_a_statement(&self, is_for_a_capture: bool) -> WhatIf {
+        let marked = |step: &Arc<Step>| {
+            let is_as_captured = step.is_as_captured || is_for_a_capture;
+            Arc::new(Step { is_checked: true, is_as_captured, ..Step::clone(step) })
+        };
+        WhatIf(self.0.iter().map(marked).collect())
+    }
+
+    /// Without those that a statement further out checks.
+    pub fn unchecked(&self) -> WhatIf {
+        self.only(|place| !self.0[place].is_checked)
+    }
+
     /// Whether the statement at this place sets a parameter that a later one sets again.
     pub fn is_overridden(&self, place: usize) -> bool {
         let step = &self.0[place];
@@ -171,12 +190,15 @@ impl WhatIf {
 impl Step {
     pub(crate) fn new(text: String, position: u32, target: Name, alias: Option<Name>, verb: Verb) -> Step {
         Step {
+            id: StepId::next(),
             text,
             resolved_text: None,
             position,
             target,
             is_joined: verb.is_joined(),
             inputs: vec![],
+            is_as_captured: false,
+            is_checked: false,
             alias,
             verb,
             origin: Origin::Sent,
@@ -266,6 +288,11 @@ impl Step {
     /// Whether a `SCENARIO` line brought it.
     pub fn is_from_named_scenario(&self) -> bool {
         self.named_scenario().is_some()
+    }
+
+    /// Whether it has to be run only if what it changes is read.
+    pub fn is_optional(&self) -> bool {
+        self.is_checked || self.is_from_named_scenario()
     }
 
     /// The named scenario in which it is written.

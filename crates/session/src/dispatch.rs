@@ -54,9 +54,8 @@ async fn describe_resolved(
     point: &[Coordinate],
     depth: usize,
 ) -> Result<(Description, ResultShape)> {
-    questions::describe_single(resolver, &mut names, point, depth).await?;
-    let Names { mut scope, mentioned, what_if, inner, .. } = names;
-    questions::describe_repeated(resolver, statement, (&mut scope, &what_if, &inner), point, depth).boxed().await?;
+    questions::describe(resolver, statement, &mut names, point, depth).boxed().await?;
+    let Names { scope, mentioned, what_if, .. } = names;
     let mut binder = resolver.binder(&scope, point).with_dates(dates);
     let (fields, shape) = match &statement.command {
         Command::Select { explain: None, select, .. } if depth > 0 => {
@@ -102,7 +101,7 @@ async fn check_statements(resolver: Resolver<'_>, what_if: &WhatIf) -> Result<()
 pub(crate) async fn grain(resolver: Resolver<'_>, statement: &Statement) -> Result<Option<Grain>> {
     let (resolved, mut names) = resolver.resolve(statement, 0).await?;
     let Command::Select { explain: None, select, .. } = &resolved.statement().command else { return Ok(None) };
-    questions::describe_single(resolver, &mut names, &[], 0).await?;
+    questions::describe(resolver, resolved.statement(), &mut names, &[], 0).boxed().await?;
     Grain::of(resolver.binder(&names.scope, &[]).query(select)?.plan, &names.scope).map(Some)
 }
 
@@ -138,14 +137,24 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
     })
 }
 
-/// Runs a statement. It is inside `depth` others, and `selected` is the session's scenario.
-pub(crate) fn run<'a>(
+/// Runs a statement. `selected` is the session's scenario.
+pub(crate) async fn run(
+    call: &Call,
+    loader: &Loader,
+    statement: &Statement,
+    selected: Option<&str>,
+) -> Result<Outcome> {
+    Ok(run_inside(call, loader, statement, selected, 0).await?.0)
+}
+
+/// The same inside `depth` others. There a `SELECT` also gives what it hands on.
+pub(crate) fn run_inside<'a>(
     call: &'a Call,
     loader: &'a Loader,
     statement: &'a Statement,
     selected: Option<&'a str>,
     depth: usize,
-) -> BoxFuture<'a, Result<Outcome>> {
+) -> BoxFuture<'a, Result<(Outcome, Option<ResultShape>)>> {
     let running = async move {
         if Writes::of(&statement.command) != Writes::Nothing {
             call.transaction.open_fresh().await?;
@@ -178,7 +187,7 @@ pub(crate) fn run<'a>(
         let outcome = run_resolved(call, loader, resolver, &resolved, names, depth).await;
         match (outcome.map_err(|error| resolved.blame(error)), guard) {
             (outcome, None) => outcome,
-            (Ok(outcome), Some(guard)) => Ok(guard.over(outcome)),
+            (Ok((outcome, shape)), Some(guard)) => Ok((guard.over(outcome), shape)),
             (Err(error), Some(guard)) => {
                 let Some(censored) = guard.censored(&error).boxed().await else { return Err(error) };
                 // What fails without reading a row is the statement's own mistake, and is told in full.
@@ -197,7 +206,7 @@ async fn run_resolved(
     resolved: &Resolved<'_>,
     names: Names,
     depth: usize,
-) -> Result<Outcome> {
+) -> Result<(Outcome, Option<ResultShape>)> {
     let statement = resolved.statement();
     fail::fail_point!("statement::bind");
     if depth == 0 && !matches!(statement.command, Command::RefreshCapture(_)) {
@@ -216,50 +225,39 @@ async fn run_resolved(
         external::prepare(call, &mut scope, &mentioned, &statement.command).boxed().await?;
     }
     if !call.captures_around.is_empty() {
-        // A capture gives the statements its own version of a table that it has.
-        let has = |name: &String, table: &String| {
-            let origin = scope.stored.get(name).and_then(|found| found.entry.origin());
-            let id = scope.references.get(table).map(|reference| reference.binding().id);
-            origin.is_some_and(|origin| origin.tables.iter().any(|own| own.name == *table || Some(own.id) == id))
-        };
-        let in_steps = what_if.steps().iter().flat_map(|step| step.relations());
-        let read =
-            in_steps.filter(|table| !mentioned.iter().all(|name| has(name, table))).chain(mentioned.clone()).collect();
+        let read = ask::read_beside_captures(&scope, &mentioned, &what_if)?;
         let texts = what_if.steps().iter().map(|step| step.in_statement()).chain([statement.text.to_string()]);
         let texts = Vec::from_iter(texts);
         call.turn_to_pinned(&mut scope, &read, &texts).boxed().await?;
     }
-    if !matches!(statement.command, Command::CreateScenario(_)) {
+    if !inner.is_empty() {
         questions::check_parameters(resolver, (&scope, &what_if, &inner), &mentioned, depth).boxed().await?;
+        questions::prepare((call, loader, resolver), statement, (&mut scope, &what_if, inner), depth).boxed().await?;
     }
-    for question in inner.iter().filter(|question| !question.is_repeated) {
-        let beside = (!mentioned.contains(&question.name))
-            .then(|| Box::new(call.beside(&scope, &scope.under_question(&question.name, &what_if, &mentioned))));
-        let rows = question.ask(beside.as_deref().unwrap_or(call), loader, &question.around, depth).boxed().await?;
-        let described = question.describe(resolver, &question.around, &call.point, depth).boxed().await;
-        scope.results.insert(question.name.clone(), described.map_or_else(|_| questions::in_order(&[]), |it| it.1));
-        scope.views.insert(question.name.clone(), rows);
-    }
-    questions::describe_repeated(resolver, statement, (&mut scope, &what_if, &inner), &call.point, depth)
-        .boxed()
-        .await?;
     if let Command::CreateScenario(create) = &statement.command {
         check_statements(resolver, &create.what_if).boxed().await?;
     }
     scope.is_in_from = depth > 0;
     let scope = Arc::new(scope);
     if let Command::Explore { how, select, .. } = &statement.command {
-        let in_from = questions::in_from(call, loader, inner, depth);
         // It asks its scenarios as its rows are read, and until then keeps the snapshot of all names.
-        let rows = explore::answer(call, &scope, in_from, &what_if, how, select).boxed().await?;
+        let rows = explore::answer(call, &scope, &what_if, how, select).boxed().await?;
         let is_held = call.is_held && depth == 0;
-        return Ok(Outcome::Rows(if is_held { rows.at_hand(&call.dataflow).boxed().await? } else { rows }));
+        return Ok((Outcome::Rows(if is_held { rows.at_hand(&call.dataflow).boxed().await? } else { rows }), None));
     }
     let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
-    match carry_out(call, loader, resolver, &scope, &what_if, resolved, recipient).await? {
-        Outcome::Rows(rows) if call.is_held => keeping_own_files(call, &scope, rows).boxed().await.map(Outcome::Rows),
-        outcome => Ok(outcome),
-    }
+    let outcome = match carry_out(call, loader, resolver, &scope, &what_if, resolved, recipient).await? {
+        Outcome::Rows(rows) if call.is_held => Outcome::Rows(keeping_own_files(call, &scope, rows).boxed().await?),
+        outcome => outcome,
+    };
+    let shape = match &statement.command {
+        Command::Select { explain: None, select, .. } if depth > 0 => {
+            let mut binder = call.binder(&*scope);
+            binder.query(select).and_then(|query| questions::shape_of(query.plan, &mut binder, &scope)).ok()
+        }
+        _ => None,
+    };
+    Ok((outcome, shape))
 }
 
 /// The same rows, which can still be read after the commit of a transaction that has written to their tables.

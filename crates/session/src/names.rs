@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use capture::{ask, scenarios};
 use cluster::Cluster;
-use exact::{Error, Result};
-use language::{Answer, Argument, Binder, Command, Coordinate, Name, Qualifier, Statement, WhatIf, truncated};
+use exact::Result;
+use language::{Answer, Argument, Binder, Command, Coordinate, Name, Qualifier, Statement, Step, WhatIf, truncated};
 use statement::{Authority, Scope, User};
 use tables::{Entry, Kind, Transaction};
 
@@ -50,7 +50,7 @@ pub(crate) struct Names {
     pub mentioned: BTreeSet<String>,
     /// Its scenario, after the session's, and with named scenarios written out.
     pub what_if: WhatIf,
-    /// The statements in `FROM`, whose rows the caller has to put among the scope's views.
+    /// The statements in `FROM`, one for each place where such a one is read.
     pub inner: Vec<Question>,
     /// The named scenarios that it uses, and the views in its questions.
     pub written_out: Vec<Arc<Entry>>,
@@ -87,34 +87,9 @@ impl Names {
             return Err(tables::unknown(Kind::Table, &unplaced(name)));
         }
 
-        // Like any subquery, a question in parentheses is asked under the scenario around it.
-        let mut repeated = BTreeSet::new();
-        if let Command::Explore { how, .. } = &statement.command {
-            // A call's name spells out its strings.
-            let has_input = |name: &str| {
-                how.axes().iter().any(|axis| name.to_lowercase().contains(&format!("${}", axis.name.text)))
-            };
-            let read = what_if.names_read(mentioned.clone());
-            let inner = lookup.inner.iter().map(|(name, _)| name).filter(|name| read.contains(*name));
-            repeated.extend(inner.filter(|name| Answer::is_question(name) || has_input(name)).cloned());
-        }
-        if repeated.iter().any(|name| lookup.around.contains_key(name)) {
-            return Err(asked_twice());
-        }
-        lookup.note_questions_in(&what_if)?;
-        for name in &mentioned {
-            lookup.note_question(name, what_if.clone())?;
-        }
-        lookup.forget_idle_tables(&mentioned);
-        let Lookup { scope, inner, mut around, written_out, .. } = lookup;
-        let placed = |(name, statement): (String, Statement)| Question {
-            around: around.remove(&name).unwrap_or_default(),
-            step: what_if.steps().iter().find(|step| step.relations().contains(&name)).cloned(),
-            is_repeated: repeated.contains(&name),
-            name,
-            statement,
-        };
-        let inner = inner.into_iter().map(placed).collect();
+        lookup.forget_idle_tables(&mentioned, &what_if);
+        let Lookup { scope, inner, written_out, .. } = lookup;
+        let inner = Question::at_each_place(&inner, &scope, &what_if, &mentioned);
         let reads_its_target =
             matches!(&statement.command, Command::Change(step) if step.relations().contains(&step.target.text));
         Ok(Names { scope, mentioned, what_if, inner, written_out, reads_its_target, before_views: None })
@@ -134,9 +109,7 @@ struct Lookup<'a> {
     qualifier: Option<Qualifier<'a>>,
     scope: Scope,
     seen: BTreeSet<String>,
-    inner: Vec<(String, Statement)>,
-    /// For each question in parentheses, the statements that come before its own.
-    around: BTreeMap<String, WhatIf>,
+    inner: BTreeMap<String, Arc<Statement>>,
     /// Those that are not empty.
     scenarios: Vec<WhatIf>,
     written_out: Vec<Arc<Entry>>,
@@ -153,8 +126,7 @@ impl<'a> Lookup<'a> {
             qualifier,
             scope: Scope::default(),
             seen: BTreeSet::new(),
-            inner: vec![],
-            around: BTreeMap::new(),
+            inner: BTreeMap::new(),
             scenarios: vec![],
             written_out: vec![],
             matched: None,
@@ -172,17 +144,16 @@ impl<'a> Lookup<'a> {
 
     /// A table that nothing here reads needs no right or lake for being changed by a named scenario, whose statement is then passed
     /// over, or for a question in `FROM`, which has its own names. It leaves the scope, so that nothing can read it.
-    fn forget_idle_tables(&mut self, mentioned: &BTreeSet<String>) {
+    fn forget_idle_tables(&mut self, mentioned: &BTreeSet<String>, what_if: &WhatIf) {
         let has_question = mentioned.iter().any(|name| Answer::is_question(name));
         let has_lake = || self.scope.stored.values().any(|found| found.entry.external().is_some());
-        if (self.written_out.is_empty() && !has_question) || (self.resolver.user.reads_all() && !has_lake()) {
+        let steps = || self.scenarios.iter().flat_map(|what_if| what_if.steps());
+        if !(has_question || steps().any(|step| step.is_optional())) || (self.resolver.user.reads_all() && !has_lake())
+        {
             return;
         }
-        let steps = self.scenarios.iter().flat_map(|what_if| what_if.steps());
-        let read =
-            steps.flat_map(
-                |step| if has_question || step.is_from_named_scenario() { step.relations() } else { step.names() },
-            );
+        let may_be_idle = |step: &Step| step.is_optional() || (has_question && what_if.has(step));
+        let read = steps().flat_map(|step| if may_be_idle(step) { step.relations() } else { step.names() });
         let read = BTreeSet::from_iter(read.map(|name| self.scope.name_now(&name).to_owned()));
         self.scope
             .stored
@@ -248,31 +219,13 @@ impl<'a> Lookup<'a> {
             if lookup.scope.is_capture(&name) {
                 return Ok(true);
             }
-            if let Some((_, question)) = lookup.inner.first().filter(|_| Answer::is_question(&name)) {
+            if let Some(question) = lookup.inner.get(&name).filter(|_| Answer::is_question(&name)) {
                 let what_if = question.command.what_if().cloned().flatten().unwrap_or_default();
                 let what_if = scenarios::written_out(self.transaction, what_if, &mut vec![]).await?;
                 pending.extend(what_if.names_read(question.relations()));
             }
         }
         Ok(false)
-    }
-
-    /// A question in a scenario's statement sees the statements before that one.
-    fn note_questions_in(&mut self, what_if: &WhatIf) -> Result<()> {
-        for (place, step) in what_if.steps().iter().enumerate() {
-            step.relations().iter().try_for_each(|name| self.note_question(name, what_if.first(place)))?;
-        }
-        Ok(())
-    }
-
-    /// Notes what a name stands under, if it is that of a question. Its rows are kept by that name, and so only once.
-    fn note_question(&mut self, name: &str, around: WhatIf) -> Result<()> {
-        if !Answer::is_question(name)
-            || self.around.entry(name.to_owned()).or_insert(around.clone()).texts().eq(around.texts())
-        {
-            return Ok(());
-        }
-        Err(asked_twice())
     }
 
     /// Looks up these names, and all that they bring.
@@ -336,7 +289,7 @@ impl<'a> Lookup<'a> {
                     true => self.over_tables(statement).await.map_err(without_position)?,
                     false => (**statement).clone(),
                 };
-                self.inner.push((name, statement));
+                self.inner.insert(name, Arc::new(statement));
                 return Ok(BTreeSet::new());
             }
         };
@@ -352,17 +305,12 @@ impl<'a> Lookup<'a> {
         *what_if = scenarios::written_out(self.transaction, what_if.clone(), &mut self.written_out)
             .await
             .map_err(without_position)?;
-        self.note_questions_in(what_if)?;
         let further = self.scenario_names(&BTreeSet::from([capture.text.clone()]), what_if).await?;
         let shape = self.scope.results.get(&capture.text).filter(|_| traced.is_none()).cloned();
         self.scope.results.extend(shape.map(|shape| (name.clone(), shape)));
         self.scope.answers.insert(name, (table, answer));
         Ok(further)
     }
-}
-
-fn asked_twice() -> Error {
-    Error::unsupported("the same question in FROM under two scenarios").with_hint("Word one of them differently.")
 }
 
 /// A name that is not written in the statement.

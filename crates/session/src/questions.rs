@@ -7,6 +7,9 @@
 //! WHAT IF (a $f; b FROM (q1)) SWEEP $f IN (1, 2) SELECT … FROM (q2)      q1 under a 1, q2 under a 1; b, and the same for 2
 //! ```
 //!
+//! One in a statement is asked by each database that takes that statement in, and so for each capture over its own tables.
+//! [`statement::Place`] has what the asker tells.
+//!
 //! The statement around it knows it by its columns and their [`ResultShape`]. A sweep also needs its [`Reach`], to choose the points.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,10 +25,10 @@ use language::{
     Answer, Binder, Command, Coordinate, Declaration, Field, Relations, Select, Statement, Step, Table, WhatIf,
 };
 use load::Loader;
-use statement::{Call, Reach, ResultShape, Rows, Scope};
+use statement::{Answered, Ask, Call, Place, Reach, ResultShape, Rows, Scope};
 use tables::Kind;
 
-use crate::dispatch::{describe_at, run};
+use crate::dispatch::{describe_at, run_inside};
 use crate::names::{Names, Resolver};
 use crate::outcome::Outcome;
 use crate::resolve::without_position;
@@ -35,47 +38,77 @@ const DEPTH_MAX: usize = 8;
 /// Follows the columns of a question's rows, and keeps their order.
 const ROW_NUMBER: Column = Column { id: 0, ty: Type::Int8 };
 
-/// A statement in `FROM`. The `depth` that its methods take is that of the statement around it.
+/// A statement in `FROM`, at one of the places where it is read. The `depth` that its methods take is that of the statement around it.
 pub(crate) struct Question {
-    /// By which the scope has its rows.
-    pub name: String,
+    /// It spells out the text, so others may have it too.
+    name: String,
     /// With only its own scenario.
-    pub statement: Statement,
+    statement: Arc<Statement>,
     /// The statements that come before its own, if none is left out.
     pub around: WhatIf,
-    /// The statement of the scenario that reads it, if one does.
-    pub step: Option<Arc<Step>>,
-    /// Whether `COMPARE`, `SWEEP` or `SEEK` asks it under each of its scenarios.
-    pub is_repeated: bool,
+    /// The statement that reads it, if one does: one of the scenario, or of a call such as `what_if()`.
+    step: Option<Arc<Step>>,
 }
 
 impl Question {
+    /// Those of these `statements` that the calls' scenarios read, then the statement's own scenario, and then its `mentioned` names.
+    pub fn at_each_place(
+        statements: &BTreeMap<String, Arc<Statement>>,
+        scope: &Scope,
+        what_if: &WhatIf,
+        mentioned: &BTreeSet<String>,
+    ) -> Vec<Question> {
+        if statements.is_empty() {
+            return vec![];
+        }
+        let placed = |name: &String, around: WhatIf, step: Option<&Arc<Step>>| {
+            let around = if Answer::is_question(name) { around } else { WhatIf::default() };
+            Some(Question { name: name.clone(), statement: statements.get(name)?.clone(), around, step: step.cloned() })
+        };
+        let mut all = vec![];
+        for what_if in scope.answers.values().filter_map(|(_, call)| call.what_if()).chain([what_if]) {
+            for (place, step) in what_if.steps().iter().enumerate() {
+                all.extend(
+                    step.relations()
+                        .iter()
+                        .filter_map(|name| placed(name, what_if.first(place).before_a_statement(false), Some(step))),
+                );
+            }
+        }
+        all.extend(mentioned.iter().filter_map(|name| placed(name, what_if.clone(), None)));
+        all
+    }
+
+    fn is_in(&self, what_if: &WhatIf) -> bool {
+        self.step.as_ref().is_some_and(|own| what_if.has(own))
+    }
+
+    /// Whether the statement around it asks it under each of several scenarios.
+    fn is_repeated(&self, around: &Statement, scope: &Scope) -> bool {
+        matches!(around.command, Command::Explore { .. }) && scope.is_asked_at_each_point(&self.name)
+    }
+
     /// With these statements before its own, which are read at this point. `why_not()` and `trace()` take only their own.
     pub fn under(&self, around: &WhatIf, point: &[Coordinate]) -> Statement {
-        let mut statement = self.statement.clone();
+        let mut statement = Statement::clone(&self.statement);
         if Answer::is_question(&self.name) {
             statement.command.put_under(&around.at(point).around_a_question());
         }
         statement
     }
 
-    /// The inputs as it reads them, where the statement around it is at this point.
-    fn point(&self, around: &[Coordinate]) -> Vec<Coordinate> {
-        self.step.as_ref().map_or_else(|| around.to_vec(), |step| step.point(around))
-    }
-
-    /// Its rows, in memory.
-    pub async fn ask(&self, call: &Call, loader: &Loader, around: &WhatIf, depth: usize) -> Result<(Table, Input)> {
+    async fn ask(&self, call: &Call, loader: &Loader, place: &Place, depth: usize) -> Result<Answered> {
         let dataflow = Dataflow { is_part_of_attempt: true, ..call.dataflow.clone() };
-        let part = Call { dataflow, point: self.point(&call.point).into(), ..call.clone() };
-        let statement = self.under(around, &call.point);
+        let part = Call { dataflow, point: point_in(place.step.as_deref(), &call.point).into(), ..call.clone() };
+        let statement = self.under(&place.earlier, &call.point);
         let holding = || {
-            async { hold(&part, &self.name, run(&part, loader, &statement, None, deeper(depth)?).await?).await }.boxed()
+            async { hold(&part, &self.name, run_inside(&part, loader, &statement, None, deeper(depth)?).await?).await }
+                .boxed()
         };
         call.dataflow.as_a_whole(holding).await.map_err(without_position)
     }
 
-    pub async fn describe(
+    async fn describe(
         &self,
         resolver: Resolver<'_>,
         around: &WhatIf,
@@ -83,7 +116,7 @@ impl Question {
         depth: usize,
     ) -> Result<(Vec<Field>, ResultShape)> {
         let (resolver, statement) = (Resolver { scenario: None, ..resolver }, self.under(around, point));
-        let described = describe_at(resolver, &statement, &self.point(point), deeper(depth)?).await;
+        let described = describe_at(resolver, &statement, &point_in(self.step.as_deref(), point), deeper(depth)?).await;
         let (description, shape) = described.map_err(without_position)?;
         Ok((description.fields.expect("only a statement with rows can stand in FROM"), shape))
     }
@@ -128,8 +161,7 @@ impl Question {
                     reach.inputs.insert((*input).to_owned(), None);
                 }
             }
-            let is_own = |step: &Arc<Step>| own.steps().iter().any(|it| Arc::ptr_eq(it, step));
-            for question in inner.iter().filter(|question| question.step.as_ref().is_none_or(is_own)) {
+            for question in inner.iter().filter(|question| !question.is_in(&self.around)) {
                 let is_in_a_query = queries.iter().any(|query| query.relations().contains(&question.name));
                 let within = question.reach(resolver, if is_in_a_query { inputs } else { &free }, depth).await?;
                 if Answer::is_question(&question.name) && read.contains(&question.name) {
@@ -145,6 +177,11 @@ impl Question {
         };
         looking.map(|reach| reach.map_err(without_position)).boxed()
     }
+}
+
+/// The inputs as a question reads them that stands in this statement of a scenario, or in none, at this point.
+fn point_in(step: Option<&Step>, around: &[Coordinate]) -> Vec<Coordinate> {
+    step.map_or_else(|| around.to_vec(), |step| step.point(around))
 }
 
 /// Those of the captures among these names, and one for each table.
@@ -186,29 +223,75 @@ pub(crate) async fn check_parameters(
     what_if.check_parameters(&Vec::from_iter(&known))
 }
 
-/// Gives the scope the columns of the questions that are asked once.
-pub(crate) async fn describe_single(
+/// Gives the scope the columns of the questions in a statement, which is at this point, and in its scenario.
+pub(crate) async fn describe(
     resolver: Resolver<'_>,
+    statement: &Statement,
     names: &mut Names,
     point: &[Coordinate],
     depth: usize,
 ) -> Result<()> {
-    for question in names.inner.iter().filter(|question| !question.is_repeated) {
-        question.declare(&mut names.scope, question.describe(resolver, &question.around, point, depth).await?);
+    let Names { scope, what_if, inner, .. } = names;
+    note_reaches(resolver, statement, scope, inner, depth).await?;
+    let unchecked = what_if.unchecked();
+    let described = inner.iter().filter(|question| question.step.is_none() || question.is_in(&unchecked));
+    let described = Vec::from_iter(described);
+    for question in &described {
+        if !question.is_repeated(statement, scope) {
+            question.declare(scope, question.describe(resolver, &question.around, point, depth).await?);
+        }
+    }
+    describe_repeated(resolver, statement, (scope, what_if, &described), point, depth).await
+}
+
+/// Gives the scope a way to ask its questions, and the rows of those that the statement itself reads, and only once.
+pub(crate) async fn prepare(
+    (call, loader, resolver): (&Call, &Loader, Resolver<'_>),
+    statement: &Statement,
+    (scope, what_if, inner): (&mut Scope, &WhatIf, Vec<Question>),
+    depth: usize,
+) -> Result<()> {
+    note_reaches(resolver, statement, scope, &inner, depth).await?;
+    let inner = Arc::new(inner);
+    scope.ask = Some(asker(call, loader, inner.clone(), depth));
+    let in_from = Vec::from_iter(inner.iter().filter(|question| question.step.is_none()));
+    for Question { name, around, .. } in Vec::from_iter(in_from.iter().filter(|it| !it.is_repeated(statement, scope))) {
+        let place = Place { name: name.clone(), earlier: around.clone(), step: None };
+        let Answered { table, rows, shape } = scope.ask(call, place).await?;
+        scope.results.insert(name.clone(), shape);
+        scope.views.insert(name.clone(), (table, rows));
+    }
+    describe_repeated(resolver, statement, (scope, what_if, &in_from), &call.point, depth).await
+}
+
+/// Tells a sweep what its questions read. A call of `why_not` or `trace` counts only if it reads an input.
+async fn note_reaches(
+    resolver: Resolver<'_>,
+    statement: &Statement,
+    scope: &mut Scope,
+    inner: &[Question],
+    depth: usize,
+) -> Result<()> {
+    let Command::Explore { how, .. } = &statement.command else { return Ok(()) };
+    let inputs = Vec::from_iter(how.axes().iter().map(|axis| axis.name.text.as_str()));
+    for question in inner.iter().filter(|_| !inputs.is_empty()) {
+        let reach = question.reach(resolver, &inputs, depth).await?;
+        if Answer::is_question(&question.name) || !reach.inputs.is_empty() {
+            scope.reaches.insert(question.name.clone(), Arc::new(reach));
+        }
     }
     Ok(())
 }
 
-/// Gives the scope what the statement, which is at this point, has to know of the questions that it repeats. It has the others.
-pub(crate) async fn describe_repeated(
+/// Gives the scope the columns of those questions that the statement, which is at this point, repeats. It has the others.
+async fn describe_repeated(
     resolver: Resolver<'_>,
     statement: &Statement,
-    (scope, what_if, inner): (&mut Scope, &WhatIf, &[Question]),
+    (scope, what_if, inner): (&mut Scope, &WhatIf, &[&Question]),
     point: &[Coordinate],
     depth: usize,
 ) -> Result<()> {
     let Command::Explore { how, select, .. } = &statement.command else { return Ok(()) };
-    let inputs = Vec::from_iter(how.axes().iter().map(|axis| axis.name.text.as_str()));
     let at_baseline = BTreeSet::from_iter(how.queries().flat_map(Select::relations));
     for question in inner.iter().filter(|it| how.queries().next().is_some() && !Answer::is_question(&it.name)) {
         if let Command::WhyNot { capture, .. } = &question.statement.command
@@ -218,11 +301,8 @@ pub(crate) async fn describe_repeated(
         }
     }
     let mut at_points = vec![];
-    for question in inner.iter().filter(|question| question.is_repeated) {
-        if !inputs.is_empty() {
-            scope.reaches.insert(question.name.clone(), Arc::new(question.reach(resolver, &inputs, depth).await?));
-        }
-        match at_baseline.contains(&question.name) {
+    for question in Vec::from_iter(inner.iter().filter(|question| question.is_repeated(statement, scope))) {
+        match question.step.is_none() && at_baseline.contains(&question.name) {
             true => question.declare(scope, question.describe(resolver, &WhatIf::default(), point, depth).await?),
             false => at_points.push(question),
         }
@@ -252,18 +332,18 @@ pub(crate) async fn describe_repeated(
     Ok(())
 }
 
-/// Asks the questions that an exploration repeats. It is inside `depth` other statements.
-pub(crate) fn in_from(call: &Call, loader: &Loader, questions: Vec<Question>, depth: usize) -> explore::InFrom {
-    let (loader, settings, questions) = (loader.clone(), call.settings.clone(), Arc::new(questions));
-    Arc::new(move |mut call, name, around| {
+/// For a statement that is inside `depth` others.
+fn asker(call: &Call, loader: &Loader, questions: Arc<Vec<Question>>, depth: usize) -> Ask {
+    let (loader, settings) = (loader.clone(), call.settings.clone());
+    Arc::new(move |mut call, place| {
         let (loader, settings, questions) = (loader.clone(), settings.clone(), questions.clone());
         let asking = async move {
-            let question = questions.iter().find(|question| question.name == name).expect("it was looked up");
-            if question.step.is_some() {
+            let question = questions.iter().find(|question| question.name == place.name).expect("it was looked up");
+            if place.step.is_some() {
                 // `SHAPLEY` refuses reruns, and a statement's question may need one though the statement is declared.
                 call.settings = settings;
             }
-            question.ask(&call, &loader, &around, depth).await
+            question.ask(&call, &loader, &place, depth).await
         };
         asking.boxed()
     })
@@ -300,7 +380,7 @@ fn no_rows(fields: &[Field]) -> Input {
 }
 
 /// A question's rows, in memory, each with its [`ROW_NUMBER`].
-async fn hold(call: &Call, name: &str, outcome: Outcome) -> Result<(Table, Input)> {
+async fn hold(call: &Call, name: &str, (outcome, shape): (Outcome, Option<ResultShape>)) -> Result<Answered> {
     let Outcome::Rows(Rows { fields, mut batches, .. }) = outcome else {
         unreachable!("only a statement with rows can stand in FROM")
     };
@@ -311,5 +391,5 @@ async fn hold(call: &Call, name: &str, outcome: Outcome) -> Result<(Table, Input
         held.push(batch)?;
     }
     let rows = if held.rows() == 0 { no_rows(&fields) } else { Input::Rows(Arc::new(held)) };
-    Ok((Table::of_fields(name, &fields), rows))
+    Ok(Answered { table: Table::of_fields(name, &fields), rows, shape: shape.unwrap_or_else(|| in_order(&fields)) })
 }

@@ -499,7 +499,7 @@ impl Session {
         if !Arc::ptr_eq(&call.user, &self.user) {
             call.clearance.add(Need { role: self.user.reference(), right: Right::ActAs(call.user.reference()) });
         }
-        let running = || run(call, loader, statement, call.settings.scenario(), 0);
+        let running = || run(call, loader, statement, call.settings.scenario()).boxed();
         let outcome = with_columns_of_now(&call.transaction, running).await?;
         if Writes::of(&statement.command) != Writes::Nothing {
             call.transaction.needs.add_all(&call.clearance);
@@ -624,6 +624,7 @@ impl Session {
             dates: language::Dates::default(),
             editions: Arc::default(),
             captures_around: Arc::default(),
+            kept: Arc::default(),
             dataflow: self.dataflow(),
             transaction: self.transaction(),
             is_autocommit: self.block_status() == BlockStatus::Idle,

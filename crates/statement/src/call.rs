@@ -38,9 +38,11 @@ pub struct Call {
     pub dates: Dates,
     /// Where a sweep or a search has got to.
     pub point: Arc<[Coordinate]>,
-    /// The captures that a statement around it asks, if this is a part of that one's scenario or gives its points. It then reads
-    /// their tables as they were captured.
+    /// The capture whose scenario has this question, or those that a sweep asks, if this gives its points. Where it reads their
+    /// tables, it reads them as they were captured.
     pub captures_around: Arc<[tables::Found]>,
+    /// At this point. The questions inside it share them.
+    pub kept: Arc<crate::Kept>,
     pub notices: Notices,
     pub interrupt: Interrupt,
     pub reruns: Arc<Reruns>,

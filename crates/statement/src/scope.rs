@@ -7,7 +7,7 @@ use algebra::{Plan, SortKey, Source};
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result, Type};
 use lake::{Caveat, Reading};
-use language::{Answer, Declaration, Declared, Name, Shown, Step, Table, TableColumn, WhatIf};
+use language::{Answer, Declaration, Declared, Name, Relations, Shown, Step, Table, TableColumn, WhatIf};
 use tables::{Entry, Found, Kind, PinnedTable, Reference, Transaction, unknown};
 
 /// What the names in one statement stand for. Names that stand for nothing are left for the binder to report.
@@ -34,6 +34,12 @@ pub struct Scope {
     pub explained: BTreeMap<String, Found>,
     /// The tables of which `stored` has a version that a capture has pinned.
     pub pinned: BTreeMap<String, Pinned>,
+    /// The scope before it had those. A capture's scenario reads other tables as they are today, wherever the capture is asked.
+    pub today: Option<Arc<Scope>>,
+    /// Absent while the statement is only described.
+    pub ask: Option<crate::Ask>,
+    /// Present in an exploration.
+    pub steady: Option<Arc<crate::Steady>>,
 }
 
 /// Whose version of a table is read, and how that shows the columns of today.
@@ -162,16 +168,18 @@ impl Scope {
         own.chain(reached).cloned().collect()
     }
 
-    /// Those of the `mentioned` names that are under a statement with this question: the calls whose own scenarios have it, or
-    /// else all, with those that the statements `around` them read.
-    pub fn under_question(&self, question: &str, around: &WhatIf, mentioned: &BTreeSet<String>) -> BTreeSet<String> {
-        let asks = |what_if: &WhatIf| what_if.steps().iter().any(|step| step.relations().contains(question));
-        let calls = mentioned.iter().filter(|name| match self.answers.get(*name) {
-            Some((_, Answer::WhatIf { what_if, .. } | Answer::Sources { what_if, .. })) => asks(what_if),
-            _ => false,
-        });
-        let calls = BTreeSet::from_iter(calls.cloned());
-        if calls.is_empty() || asks(around) { self.names_needed(around, mentioned.clone()) } else { calls }
+    /// The pinned version of a table, with the defaults and the constraints that its columns have today.
+    pub fn as_declared_today(&self, name: &str) -> Option<Table> {
+        let (pinned, today) = (self.pinned.get(name)?, self.today.as_ref()?.relation(name)?);
+        let mut version = self.relation(name)?.clone();
+        for (shown, today) in pinned.shown.iter().zip(&today.columns) {
+            if let Ok(position) = shown.position
+                && version.columns[position].ty == today.ty
+            {
+                version.columns[position] = today.clone();
+            }
+        }
+        Some(version)
     }
 
     /// Fails if an `INSERT` that fills columns by their places would fill others in a pinned version than today, or if a change
@@ -180,7 +188,7 @@ impl Scope {
         let name = self.name_now(&step.target.text);
         let Some(pinned) = self.pinned.get(&step.target.text) else { return Ok(()) };
         let width = self.stored[name].entry.table.columns.len();
-        let own = language::Relations::relation(self, &step.target.text).map_or(&[][..], |table| &table.columns);
+        let own = self.relation(&step.target.text).map_or(&[][..], |table| &table.columns);
         let is_retyped = |column: &Shown| own.iter().any(|old| old.name == column.name && old.ty != column.ty);
         let words = language::identifiers(&step.in_statement());
         let stays = |(at, column): (usize, &Shown)| column.position.as_ref().map_or(at >= width, |own| *own == at);
@@ -223,7 +231,7 @@ impl Scope {
 }
 
 impl crate::Call {
-    /// The same call for a part of the scenario of a statement that reads these names, or for its points.
+    /// The same call for the points or the target of a statement that reads these names.
     pub fn beside(&self, scope: &Scope, names: &BTreeSet<String>) -> crate::Call {
         let captures = [&self.captures_around[..], &scope.captures_read(names)].concat();
         crate::Call { captures_around: captures.into(), ..self.clone() }
@@ -234,6 +242,9 @@ impl crate::Call {
     pub async fn turn_to_pinned(&self, scope: &mut Scope, names: &BTreeSet<String>, texts: &[String]) -> Result<()> {
         let words = BTreeSet::from_iter(texts.iter().flat_map(|text| language::identifiers(text)));
         let names = BTreeSet::from_iter(names.iter().map(|name| scope.name_now(name).to_owned()));
+        if scope.today.is_none() {
+            scope.today = Some(Arc::new(scope.clone()));
+        }
         for (name, now) in scope.stored.iter_mut().filter(|(name, _)| names.contains(*name)) {
             let refusal = |code, capture: &Found, what: String| {
                 let capture = language::quote_relation(&capture.entry.table.name);
@@ -349,7 +360,7 @@ fn holds(wider: Type, ty: Type) -> bool {
     }
 }
 
-impl language::Relations for Scope {
+impl Relations for Scope {
     fn relation(&self, name: &str) -> Option<&Table> {
         let stored = self.stored.get(name).map(|found| &found.entry.table);
         let stored = stored.or_else(|| self.references.get(name)?.as_stored.as_ref().ok());

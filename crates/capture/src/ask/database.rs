@@ -4,17 +4,18 @@
 //! ones have left it, and so becomes a plain change (see [`edits`]). Nothing is ever copied: the database is the stored
 //! tables and the list of changes so far, which any plan can be made to read through.
 //!
-//! Each capture has a database of its own, in which its tables are at the versions that it pinned.
+//! Each capture has a database of its own, in which its tables are at the versions that it pinned. A statement's question is asked
+//! for each database that takes the statement in, as any subquery is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Plan, SortKey, Source};
-use dataflow::{Executor, Input, Inputs};
+use dataflow::{Dataflow, Executor, Input, Inputs};
 use edits::Edits;
 use exact::{Code, Columns, Error, Result, Value};
 use futures::{FutureExt, TryStreamExt};
 use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Shown, Step, Table, WhatIf};
-use statement::{Call, Renamed, Scope};
+use statement::{Answered, Call, Place, Renamed, Scope};
 use tables::{Found, Kind};
 
 use super::changed_rows::Stored;
@@ -23,10 +24,11 @@ use crate::stored::Capture;
 
 /// Answers the subqueries of a scenario's statements, which may themselves read captures.
 pub(crate) trait Subqueries: Sync {
-    /// The rows of a plan over the tables of `database`, and over captures under `what_if`.
+    /// The rows of a plan of this statement over the tables of `database`, and over captures under `what_if`.
     fn rows<'a>(
         &'a self,
         plan: Plan,
+        step: &'a Step,
         what_if: WhatIf,
         database: &'a Database<'a>,
     ) -> futures::future::BoxFuture<'a, Result<dataflow::Batches>>;
@@ -36,6 +38,10 @@ pub(crate) trait Subqueries: Sync {
 pub(crate) struct Database<'a> {
     pub(super) call: &'a Call,
     pub(super) scope: &'a Scope,
+    /// Has the tables that are not the capture's own.
+    tables: &'a Scope,
+    /// Those of the statement that is being taken in.
+    questions: BTreeMap<String, Answered>,
     /// Absent for the database of the tables as they are now.
     captured: Option<(&'a Found, &'a Capture)>,
     /// How the capture's tables are named in statements and in their plans, if not as in its own.
@@ -55,6 +61,8 @@ impl<'a> Database<'a> {
         Database {
             call,
             scope,
+            tables: scope.today.as_deref().filter(|_| captured.is_some()).unwrap_or(scope),
+            questions: BTreeMap::new(),
             captured,
             renamed,
             scenario: Scenario::default(),
@@ -83,9 +91,20 @@ impl<'a> Database<'a> {
         let mut counts = vec![];
         for &place in places {
             let step = &*what_if.steps()[place];
+            // It was chosen for the sake of another capture, which a later subquery reads.
+            let is_anothers = match step.table() {
+                Some(table) => self.relation(&table.text).is_none() && self.is_for_a_later_capture(what_if, place),
+                None => !self.declaration().is_some_and(|own| step.is_known_to(own)),
+            };
+            if is_anothers {
+                continue;
+            }
+            self.check_names(step).await?;
+            if step.is_joined && self.scope.ask.is_some() {
+                self.questions = self.ask_questions(what_if, place).boxed().await?;
+            }
             let earlier = Earlier { database: self, what_if, count: place, subqueries };
             if step.is_setting() {
-                self.check_names(step).await?;
                 match earlier.setting(step).await? {
                     // A rerun may have another default than the terms.
                     Some((place, _)) if step.sets_default() => self.scenario.parameters.retain(|own| own.0 != place),
@@ -93,13 +112,8 @@ impl<'a> Database<'a> {
                 }
                 continue;
             }
-            // It was chosen for the sake of another capture, which a later subquery reads.
-            if self.relation(&step.target.text).is_none() && earlier.is_for_a_later_capture(step) {
-                continue;
-            }
-            self.check_names(step).await?;
             if !self.is_captured(&step.target.text) {
-                self.scope.check_places(step)?;
+                self.tables.check_places(step)?;
             }
             let hinted = |error| if self.renamed.is_some() { with_hint_at_renames(error) } else { error };
             let change = earlier.change(step).await.map_err(hinted)?;
@@ -112,10 +126,35 @@ impl<'a> Database<'a> {
                 counts.push(count.map_err(|error| step.blame(error))?);
             }
         }
+        self.questions.clear();
         if !counts.is_empty() {
             self.tell_changed_rows(&self.other_changes, counts).boxed().await;
         }
         Ok(())
+    }
+
+    fn is_for_a_later_capture(&self, what_if: &WhatIf, place: usize) -> bool {
+        let read = what_if.steps()[place + 1..].iter().flat_map(|later| later.relations()).collect();
+        Capture::among(self.scope, &read)
+            .into_iter()
+            .flatten()
+            .any(|(_, found, capture)| is_for(self.scope, (found, capture), &what_if.steps()[place]))
+    }
+
+    /// Those of the statement at this place, over this database's tables and under the statements before it.
+    async fn ask_questions(&self, what_if: &WhatIf, place: usize) -> Result<BTreeMap<String, Answered>> {
+        let dataflow = Dataflow { is_part_of_attempt: true, ..self.call.dataflow.clone() };
+        let mut call = Call { dataflow, ..self.call.clone() };
+        if let Some((found, _)) = self.captured {
+            call.captures_around = [found.clone()].into();
+        }
+        let (step, mut questions) = (&what_if.steps()[place], BTreeMap::new());
+        for name in step.relations().into_iter().filter(|name| self.scope.is_asked(name)) {
+            let earlier = what_if.first(place).before_a_statement(self.captured.is_some());
+            let place = Place { name: name.clone(), earlier, step: Some(step.clone()) };
+            questions.insert(name, self.scope.ask(&call, place).await?);
+        }
+        Ok(questions)
     }
 
     /// Fails if it is in doubt what a statement means by one of its names, or if that is gone. Or if the user may not read
@@ -155,7 +194,7 @@ impl<'a> Database<'a> {
     /// The capture whose version of this table is read, and its name for the table.
     fn pinned_by(&self, name: &str) -> Option<(&'a Found, &'a str)> {
         let own = self.captured.map(|(found, _)| found).zip(self.captured_name(name));
-        own.or_else(|| self.scope.pinned.get(name).map(|pinned| (&pinned.capture, pinned.name.as_str())))
+        own.or_else(|| self.tables.pinned.get(name).map(|pinned| (&pinned.capture, pinned.name.as_str())))
     }
 
     pub(super) fn edits_to(&self, name: &str) -> Vec<&Edit> {
@@ -219,7 +258,7 @@ impl<'a> Database<'a> {
                 Ok(Some(Input::Committed(self.call.transaction.pinned_unchecked(&found.entry, name).await?, 0)))
             }
             Some(((found, _), name)) => Ok(Some(Input::Committed(self.call.pinned(&found.entry, name).await?, 0))),
-            None => match self.scope.input(name) {
+            None => match self.questions.get(name).map(|it| it.rows.clone()).or_else(|| self.tables.input(name)) {
                 Some(Input::Committed(found, _)) if found.entry.external().is_some() => {
                     let asking = self.call.transaction.with_rows(&self.call.dataflow.node.lakes, found);
                     Ok(Some(Input::Committed(asking.boxed().await?.0, 0)))
@@ -286,21 +325,27 @@ impl<'a> Database<'a> {
 
 impl Relations for Database<'_> {
     fn relation(&self, name: &str) -> Option<&Table> {
-        self.declaration().and_then(|declaration| declaration.tables.get(name)).or_else(|| self.scope.relation(name))
+        let own = self.declaration().and_then(|declaration| declaration.tables.get(name));
+        own.or_else(|| Some(&self.questions.get(name)?.table)).or_else(|| self.tables.relation(name))
     }
 
     fn order(&self, name: &str) -> &[SortKey] {
-        if self.is_captured(name) { &[] } else { self.scope.order(name) }
+        match self.questions.get(name) {
+            Some(question) => &question.shape.order,
+            None if self.is_captured(name) => &[],
+            None => self.tables.order(name),
+        }
     }
 
     fn shown(&self, name: &str) -> Option<&[Shown]> {
-        if self.is_captured(name) { Some(self.renamed?.shown.get(name)?) } else { self.scope.shown(name) }
+        if self.is_captured(name) { Some(self.renamed?.shown.get(name)?) } else { self.tables.shown(name) }
     }
 
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {
-        match self.is_captured(name) {
-            true => Declared::of(&self.relation(name)?.columns[position]),
-            false => self.scope.declared(name, position),
+        match self.questions.get(name) {
+            Some(question) => *question.shape.declared.get(position)?,
+            None if self.is_captured(name) => Declared::of(&self.relation(name)?.columns[position]),
+            None => self.tables.declared(name, position),
         }
     }
 }
@@ -340,14 +385,6 @@ struct Earlier<'a, S> {
 }
 
 impl<S: Subqueries> Earlier<'_, S> {
-    fn is_for_a_later_capture(&self, step: &Step) -> bool {
-        let read = self.what_if.steps()[self.count + 1..].iter().flat_map(|later| later.relations()).collect();
-        Capture::among(self.database.scope, &read)
-            .into_iter()
-            .flatten()
-            .any(|(_, found, capture)| is_for(self.database.scope, (found, capture), step))
-    }
-
     async fn setting(&self, step: &Step) -> Result<Option<(usize, Value)>> {
         let Database { call, .. } = self.database;
         let Some(declaration) = self.database.declaration() else { return Ok(None) };
@@ -362,10 +399,11 @@ impl<S: Subqueries> Earlier<'_, S> {
     }
 
     async fn change(&self, step: &Step) -> Result<Change> {
-        let Database { call, scope, .. } = self.database;
+        let Database { call, tables, .. } = self.database;
+        let of_today = tables.as_declared_today(&step.target.text).filter(|_| !step.is_as_captured);
         let table = match self.database.declaration().and_then(|own| own.tables.get(&step.target.text)) {
             Some(table) => table,
-            None => changeable(scope, step)?,
+            None => of_today.as_ref().map_or_else(|| changeable(tables, step), Ok)?,
         };
         let bound = call.binder(self.database).change(step, table)?;
         match bound {
@@ -405,8 +443,8 @@ impl<S: Subqueries> edits::Reader for Earlier<'_, S> {
         if !self.database.call.point.is_empty() && self.database.edited(plan.clone()).contains(&is_open) {
             return Err(Error::new(Code::DECLINED, "a subquery differs from point to point"));
         }
-        values(self.database.call, self.subqueries.rows(plan, self.what_if.first(self.count), self.database).await?)
-            .await
+        let (step, earlier) = (&self.what_if.steps()[self.count], self.what_if.first(self.count));
+        values(self.database.call, self.subqueries.rows(plan, step, earlier, self.database).await?).await
     }
 }
 

@@ -48,6 +48,7 @@ pub use self::naming::match_names;
 pub(crate) use self::push_down::{filtered_early, push_down};
 pub(crate) use self::question::Asked;
 use self::question::Asker;
+pub use self::question::read_beside_captures;
 pub(crate) use self::runner::{prepare, prepare_later, rows_of};
 use crate::stored::Capture;
 
@@ -128,7 +129,8 @@ pub fn check_scenario(binder: &mut Binder, scope: &Scope, names: &BTreeSet<Strin
     let declarations = declarations(scope, names)?;
     check_parameters(scope, names, what_if)?;
     // A stored statement has no arguments, and its references are matched when it is run.
-    for step in what_if.steps().iter().filter(|step| !step.names().iter().any(|it| scope.references.contains_key(it))) {
+    let own = what_if.unchecked();
+    for step in own.steps().iter().filter(|step| !step.names().iter().any(|it| scope.references.contains_key(it))) {
         let known = declarations.iter().find(|declaration| step.is_known_to(declaration));
         match known {
             Some(own) if step.is_setting() && step.is_joined => _ = binder.joined_setting(step, own)?,
@@ -144,7 +146,7 @@ pub fn check_scenario(binder: &mut Binder, scope: &Scope, names: &BTreeSet<Strin
 /// Whether a statement need not run if none of these `names` reads its table. A question among them runs it too, and has
 /// the last word on a table that the scope lacks.
 fn may_be_passed_over(scope: &Scope, names: &BTreeSet<String>, step: &language::Step) -> bool {
-    step.is_from_named_scenario()
+    step.is_optional()
         || (!scope.stored.contains_key(&step.target.text) && names.iter().any(|name| Answer::is_question(name)))
 }
 

@@ -1,7 +1,6 @@
 //! What each name in a `SELECT` stands for, under a scenario.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use algebra::{Plan, Source};
@@ -10,7 +9,7 @@ use exact::{Code, Error, Expr, Result, Value};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
-use language::{Answer, Step, Table, WhatIf};
+use language::{Answer, Coordinate, Step, Table, WhatIf};
 use statement::{Call, Scope};
 use tables::{Found, Reference};
 
@@ -32,6 +31,8 @@ pub(super) struct Asker<'a> {
     subqueries: &'a AtomicUsize,
     /// Inside how many of them this is.
     depth: usize,
+    /// Those that the statement whose subquery this is has [taken along](Step::inputs). Its calls' strings read them too.
+    inputs: &'a [Coordinate],
 }
 
 /// A capture that a `SELECT` reads, with its scenario bound.
@@ -73,7 +74,7 @@ impl Asked<'_> {
 
 impl<'a> Asker<'a> {
     pub fn new(call: &'a Call, scope: &'a Scope, subqueries: &'a AtomicUsize) -> Asker<'a> {
-        Asker { call, scope, subqueries, depth: 0 }
+        Asker { call, scope, subqueries, depth: 0, inputs: &[] }
     }
 
     /// The captures among these names, and the database in which the tables among them are read.
@@ -85,18 +86,13 @@ impl<'a> Asker<'a> {
         if for_captures.len() == what_if.steps().len() && !what_if.steps().iter().any(|step| is_read(step)) {
             return Ok((asked, database));
         }
-        // A statement that affects nothing that is asked still runs, for the sake of its errors.
-        let indexes = needed_statements(self.scope, what_if, |index, step| {
-            let no_capture_uses_it =
-                !super::may_be_passed_over(self.scope, names, step) && !for_captures.contains(&index);
-            step.table().is_some_and(|table| names.contains(self.scope.name_now(&table.text)) || no_capture_uses_it)
-        });
+        let indexes = statements_for_tables(self.scope, names, what_if, &for_captures);
         let for_tables = needed_statements(self.scope, what_if, |_, step| is_read(step));
         // A question in `FROM` has been given the statements before it too, and tells what it makes of them.
         let has_question = names.iter().any(|name| Answer::is_question(name));
-        let asks = |step: &Arc<Step>| step.relations().iter().any(|name| Answer::is_question(name));
-        let given =
-            if has_question { what_if.steps().len() } else { what_if.steps().iter().rposition(asks).unwrap_or(0) };
+        let asks = |at: &usize| what_if.steps()[*at].relations().iter().any(|name| Answer::is_question(name));
+        let last_to_ask = || indexes.union(&for_captures).copied().filter(asks).max().unwrap_or(0);
+        let given = if has_question { what_if.steps().len() } else { last_to_ask() };
         let unread = (given..what_if.steps().len()).filter(|at| !for_tables.contains(at) && !for_captures.contains(at));
         for notice in unread.map(|at| self.no_effect(&what_if.steps()[at], names)).unique() {
             self.call.notice(notice);
@@ -164,18 +160,51 @@ impl<'a> Asker<'a> {
         self.call.check_reads(self.scope, &[&capture.text]).await?;
         what_if.check_parameters(&[&own.declaration])?;
         // Through `prepare`, so that statements which the capture ignores still raise their errors.
-        let mut asked = self.prepare(&BTreeSet::from([capture.text.clone()]), what_if).await?.0.remove(0);
+        let mut asked =
+            self.prepare(&BTreeSet::from([capture.text.clone()]), &what_if.at(self.inputs)).await?.0.remove(0);
         asked.source = Source::Named(name.to_owned());
         if let Answer::Sources { table, condition, .. } = answer {
-            let condition = self.call.binder(self.scope).condition(condition, &found.entry.table.name, &own.fields)?;
+            let mut binder = self.call.binder(self.scope);
+            binder.move_to([self.inputs, &self.call.point].concat());
+            let condition = binder.condition(condition, &found.entry.table.name, &own.fields)?;
             asked.traced = Some((super::captured_table(self.scope, capture, table)?, condition));
         }
         Ok(asked)
     }
 }
 
+/// The places of the statements that the tables take in, if these `names` are read. One that affects nothing that is asked
+/// still runs, for the sake of its errors.
+fn statements_for_tables(
+    scope: &Scope,
+    names: &BTreeSet<String>,
+    what_if: &WhatIf,
+    for_captures: &BTreeSet<usize>,
+) -> BTreeSet<usize> {
+    needed_statements(scope, what_if, |index, step| {
+        let no_capture_uses_it = !super::may_be_passed_over(scope, names, step) && !for_captures.contains(&index);
+        step.table().is_some_and(|table| names.contains(scope.name_now(&table.text)) || no_capture_uses_it)
+    })
+}
+
+/// These `names`, and those that the scenario reads for the sake of tables, and not of a capture.
+pub fn read_beside_captures(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<BTreeSet<String>> {
+    let mut for_captures = BTreeSet::new();
+    for (_, found, capture) in Capture::among(scope, names)? {
+        for_captures.extend(needed_statements(scope, what_if, |_, step| is_for(scope, (found, capture), step)));
+    }
+    let places = statements_for_tables(scope, names, what_if, &for_captures);
+    Ok(what_if.only(|place| places.contains(&place)).names_read(names.clone()))
+}
+
 impl Subqueries for Asker<'_> {
-    fn rows<'a>(&'a self, plan: Plan, what_if: WhatIf, database: &'a Database<'a>) -> BoxFuture<'a, Result<Batches>> {
+    fn rows<'a>(
+        &'a self,
+        plan: Plan,
+        step: &'a Step,
+        what_if: WhatIf,
+        database: &'a Database<'a>,
+    ) -> BoxFuture<'a, Result<Batches>> {
         let asking = async move {
             if self.subqueries.fetch_add(1, Ordering::Relaxed) >= SUBQUERIES_MAX || self.depth >= SUBQUERY_DEPTH_MAX {
                 let limit =
@@ -188,7 +217,7 @@ impl Subqueries for Asker<'_> {
             });
             let names = names.collect();
             check_nothing_is_missed(self.scope, &self.call.transaction, &names, &what_if).await?;
-            let inner = Asker { depth: self.depth + 1, ..*self };
+            let inner = Asker { depth: self.depth + 1, inputs: &step.inputs, ..*self };
             let (asked, _) = inner.prepare_captures(&names, &what_if).await?;
             Ok(attempts::answer(self.call, plan, &asked, database).await?.flow.batches)
         };

@@ -126,7 +126,7 @@ impl Subject {
     /// point. One that an input reaches is found as it is read.
     fn leaves_all_else_alone(&self, name: &str, capture: &Capture, comes_and_goes: impl Fn(usize) -> bool) -> bool {
         let (scope, steps) = (&*self.scope, self.what_if.steps());
-        let is_table = |name: &String| !self.repeats(name) && scope.input(name).is_some();
+        let is_table = |name: &String| !scope.is_asked_at_each_point(name) && scope.input(name).is_some();
         let changes = |step: &Step, name: &String| step.table().is_some_and(|table| table.text == *name);
         let is_steady = |(place, step): (usize, &Arc<Step>)| {
             let follows = |name| (0..place).any(|earlier| comes_and_goes(earlier) && changes(&steps[earlier], &name));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use exact::{Code, Error, Result};
-use language::{Answer, Axis, Binder, Declaration, Name, Select, Ticks, WhatIf};
+use language::{Answer, Axis, Binder, Declaration, Name, Select, StepId, Ticks, WhatIf};
 use statement::{Reach, Scope};
 
 use crate::ask;
@@ -47,10 +47,37 @@ fn is_used(scope: &Scope, what_if: &WhatIf, select: &Select, input: &str) -> Res
     Ok(false)
 }
 
-/// Whether one of the questions or calls among these names reads the input.
-pub(super) fn is_read_in(scope: &Scope, names: &BTreeSet<String>, input: &str) -> bool {
-    reaches(scope, names).any(|reach| reach.inputs.contains_key(input))
-        || names.iter().filter_map(|name| scope.answers.get(name)).any(|(_, call)| call_reads_input(call, input))
+/// The questions of the scenario, and of the calls' scenarios, that read none of the inputs, and come before any statement that does.
+pub(super) fn steady_places(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> Vec<(StepId, String)> {
+    let varies = |name: &String| axes.iter().any(|axis| is_read_in(scope, &[name.clone()].into(), &axis.name.text));
+    let mut places = vec![];
+    for what_if in scope.answers.values().filter_map(|(_, call)| call.what_if()).chain([what_if]) {
+        for step in what_if.steps() {
+            let (varying, steady): (Vec<_>, Vec<_>) = step.relations().into_iter().partition(varies);
+            places.extend(steady.into_iter().map(|name| (step.id, name)));
+            if !varying.is_empty() || axes.iter().any(|axis| step.reads_input(&axis.name.text)) {
+                break;
+            }
+        }
+    }
+    places
+}
+
+/// Whether one of the questions or calls among these names reads the input, at any depth.
+fn is_read_in(scope: &Scope, names: &BTreeSet<String>, input: &str) -> bool {
+    let (mut pending, mut seen) = (names.clone(), BTreeSet::new());
+    while let Some(name) = pending.pop_first() {
+        let call = scope.answers.get(&name).map(|(_, call)| call);
+        if call.is_some_and(|call| call_reads_input(call, input)) {
+            return true;
+        }
+        if seen.insert(name)
+            && let Some(what_if) = call.and_then(Answer::what_if)
+        {
+            pending = what_if.names_read(pending);
+        }
+    }
+    reaches(scope, &seen).any(|reach| reach.inputs.contains_key(input))
 }
 
 /// Whether `$input` is written in the strings of `what_if()` or `sources()`, or in the named scenarios that they bring.

@@ -14,30 +14,20 @@ mod shapley;
 mod sweep;
 mod together;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use dataflow::{Batches, Input};
+use dataflow::Batches;
 use exact::{Code, Error, Result, Type, Value};
 use futures::TryStreamExt;
-use futures::future::BoxFuture;
 use itertools::Itertools;
-use language::{
-    Answer, Attribution, Axis, Binder, Coordinate, Exploration, Field, Reading, Recipient, Select, Table, Ticks, WhatIf,
-};
+use language::{Attribution, Axis, Binder, Coordinate, Exploration, Field, Reading, Recipient, Select, Ticks, WhatIf};
 use parking_lot::Mutex;
-use statement::{Call, Notices, Rows, Scope};
-use tokio::sync::OnceCell;
+use statement::{Answered, Call, Notices, Place, Rows, Scope, Steady};
 
 pub use self::inputs::call_reads_input;
-use self::inputs::{is_read_in, ticks, with_inputs};
+use self::inputs::{steady_places, ticks, with_inputs};
 use crate::ask;
-
-/// Asks the question of this name, which stands in `FROM`, under a scenario.
-pub type InFrom = Arc<dyn Fn(Call, String, WhatIf) -> BoxFuture<'static, Result<(Table, Input)>> + Send + Sync>;
-
-/// The rows of the statements' questions that no input reaches, by name and by the places of the statements before them.
-type Kept = HashMap<(String, Vec<usize>), Arc<OnceCell<(Table, Input)>>>;
 
 #[derive(Clone)]
 struct Subject {
@@ -45,8 +35,6 @@ struct Subject {
     scope: Arc<Scope>,
     what_if: WhatIf,
     select: Select,
-    in_from: InFrom,
-    questions: Arc<Mutex<Kept>>,
     /// Each with how often its question had given it before.
     notices_given: Arc<Mutex<HashSet<(String, usize)>>>,
 }
@@ -55,20 +43,23 @@ struct Subject {
 pub async fn answer(
     call: &Call,
     scope: &Arc<Scope>,
-    in_from: InFrom,
     what_if: &WhatIf,
     how: &Exploration,
     select: &Select,
 ) -> Result<Rows> {
     let fields = describe(&mut call.binder(&**scope), scope, what_if, how, select)?;
     let what_if = with_inputs(scope, what_if.clone(), how.axes(), select)?;
+    let mut scope = scope.clone();
+    if scope.ask.is_some() {
+        let places = steady_places(&scope, &what_if, how.axes());
+        Arc::make_mut(&mut scope).steady = Some(Arc::new(Steady { places, ..Steady::default() }));
+    }
+    let scope = &scope;
     let subject = Subject {
         call: call.clone(),
         scope: scope.clone(),
         what_if,
         select: select.clone(),
-        in_from,
-        questions: Arc::default(),
         notices_given: Arc::default(),
     };
     let batches = match how {
@@ -188,49 +179,16 @@ impl Subject {
     async fn ask(&self, what_if: &WhatIf, select: &Select, point: Vec<Coordinate>) -> Result<Rows> {
         // One question leads straight to the next, and other connections share this thread.
         tokio::task::yield_now().await;
-        let call = self.call_at(point.clone());
-        let (mut scope, mut is_reached) = (self.scope.clone(), false);
-        let steps = if self.scope.views.keys().any(|name| self.repeats(name)) { what_if.steps() } else { &[] };
-        for (place, step) in steps.iter().enumerate() {
-            let names = step.relations();
-            let is_asked_about = point.iter().any(|input| is_read_in(&self.scope, &names, &input.name));
-            for name in names.into_iter().filter(|name| self.repeats(name)) {
-                let rows = self.in_statement(&call, &name, what_if.first(place), is_reached || is_asked_about).await?;
-                Arc::make_mut(&mut scope).views.insert(name, rows);
-            }
-            is_reached |= is_asked_about || point.iter().any(|input| step.reads_input(&input.name));
-        }
-        for name in select.relations().into_iter().filter(|name| self.repeats(name)) {
-            let rows = (self.in_from)(call.clone(), name.clone(), what_if.clone()).await?;
-            Arc::make_mut(&mut scope).views.insert(name, rows);
+        let (call, mut scope) = (self.call_at(point), self.scope.clone());
+        for name in select.relations().into_iter().filter(|name| self.scope.is_asked_at_each_point(name)) {
+            let place = Place { name: name.clone(), earlier: what_if.clone(), step: None };
+            let Answered { table, rows, .. } = self.scope.ask(&call, place).await?;
+            Arc::make_mut(&mut scope).views.insert(name, (table, rows));
         }
         Rows::when_there_is_room(&call.dataflow, || {
             ask::select(&call, &scope, what_if, select, Recipient::Statement, None)
         })
         .await
-    }
-
-    /// Whether the rows of this name are asked for at each point.
-    fn repeats(&self, name: &str) -> bool {
-        Answer::is_question(name) || self.scope.reaches.contains_key(name)
-    }
-
-    /// The rows of a statement's question, after the `earlier` statements. It is asked once for those, unless an input `is_reached`.
-    async fn in_statement(&self, call: &Call, name: &str, earlier: WhatIf, is_reached: bool) -> Result<(Table, Input)> {
-        let ask = || {
-            (self.in_from)(
-                call.beside(&self.scope, &self.scope.names_needed(&self.what_if, self.select.relations())),
-                name.to_owned(),
-                earlier.clone(),
-            )
-        };
-        if is_reached {
-            return ask().await;
-        }
-        let has = |step: &Arc<_>| earlier.steps().iter().any(|own| Arc::ptr_eq(own, step));
-        let key = (name.to_owned(), self.what_if.steps().iter().positions(has).collect());
-        let kept = self.questions.lock().entry(key).or_default().clone();
-        kept.get_or_try_init(ask).await.cloned()
     }
 
     /// For these queries of the baseline, which give the points or the target. They read the captures' tables as those were captured.
@@ -252,7 +210,7 @@ impl Subject {
     fn call_at(&self, mut point: Vec<Coordinate>) -> Call {
         // This statement may itself stand in the `FROM` of a sweep, whose inputs it can read unless it has their names.
         point.extend(self.call.point.iter().cloned());
-        Call { point: point.into(), notices: self.new_notices(), ..self.call.clone() }
+        Call { point: point.into(), kept: Arc::default(), notices: self.new_notices(), ..self.call.clone() }
     }
 
     /// Hands on those of one question's notices that no other has given, since most would give the same ones.

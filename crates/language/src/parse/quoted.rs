@@ -1,10 +1,9 @@
 //! The parts of statements that come as strings, in the arguments of `what_if` and its kin.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use exact::{Error, Result};
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::Token;
 
 use super::{Reader, mentions_of, with_reader};
 use crate::syntax::{Origin, Step};
@@ -35,19 +34,8 @@ pub(crate) fn condition(text: &str, qualifier: Option<Qualifier>) -> Result<Cond
     whole(text, qualifier, |reader| reader.expr()).map(|condition| Condition(Arc::new(condition)))
 }
 
-/// Statements parted by semicolons, for this capture.
-pub(crate) fn what_if(text: &str, capture: &str, qualifier: Option<Qualifier>) -> Result<WhatIf> {
-    // A question's rows are kept by its text. One in here reads this capture's tables, which its twin elsewhere need not.
-    let tag = format!("/*{:x}*/", BuildHasherDefault::<DefaultHasher>::default().hash_one((capture, text)));
-    let tagged = |call: &[TokenWithSpan]| {
-        let question = super::long_names::string(&call[2].token)
-            .filter(|_| super::is_word(&call[0].token, "answer") && call[1].token == Token::LParen)?;
-        let is_in_parentheses = call[0].span == call[2].span;
-        let written =
-            if is_in_parentheses { format!("({tag}") } else { crate::string_literal(&format!("{tag}{question}")) };
-        Some((crate::syntax::start(call[2].span)..call[2].span.end.column as u32, written))
-    };
-    let text = Rewritten::of_spans(text, super::tokenize(text)?.windows(3).filter_map(tagged).collect()).text;
+/// Statements parted by semicolons.
+pub(crate) fn what_if(text: &str, qualifier: Option<Qualifier>) -> Result<WhatIf> {
     // The line's end closes a comment.
     let steps = whole(&format!("({text}\n)"), qualifier, |reader| reader.lines(Reader::step))?;
     Ok(WhatIf(steps.into_iter().map(|step| Arc::new(Step { origin: Origin::Quoted, ..step })).collect()))

@@ -27,7 +27,8 @@ impl Guard {
     pub(super) fn new(call: &Call, scope: &Scope, has_unseen_rows: bool) -> Guard {
         let entries = scope.stored.values().map(|found| &found.entry);
         let captures = entries.filter(|entry| entry.kind() == Kind::Capture).cloned().collect();
-        let call = Call { transaction: Arc::new(Transaction::reading(&call.dataflow.cluster)), ..call.clone() };
+        let transaction = Arc::new(Transaction::reading(&call.dataflow.cluster));
+        let call = Call { transaction, kept: Arc::default(), ..call.clone() };
         Guard { call, checked_at: Instant::now(), captures, has_unseen_rows }
     }
 

@@ -211,7 +211,8 @@ fn points_targets_and_questions_in_statements_see_the_tables_as_captured() -> Re
     client.execute("CREATE CAPTURE newer AS SELECT sum(fee) AS total FROM plans ALLOW (ALL)")?;
     let both = format!("WHAT IF ({in_statement}) SELECT newer.total FROM fees, newer");
     let refusal = |client: &mut Connection, text: &str| format!("{:?}", client.execute(text).map(|it| it.rows));
-    assert!(refusal(&mut client, &both).contains("have different versions of"));
+    assert_eq!(client.execute(&both)?.scalar(), Some("4.00"));
+    assert!(refusal(&mut client, &format!("{axis} SELECT * FROM fees, newer")).contains("have different versions of"));
     assert_eq!(client.execute(&format!("SELECT f.* FROM what_if('fees', '{in_statement}') f, newer"))?.rows, before[1]);
     client.execute("REFRESH CAPTURE fees")?;
     assert_eq!(client.execute(&both)?.scalar(), Some("4.00"));

@@ -1,0 +1,92 @@
+//! Questions in `FROM`, each asked at its [`Place`].
+//!
+//! A question's text does not decide its rows. The same text gives others after other statements, at another point of a sweep, and
+//! for another capture. So whoever reads a question asks it, and rows are kept only by all of that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dataflow::Input;
+use exact::Result;
+use futures::future::BoxFuture;
+use language::{Coordinate, Step, StepId, Table, WhatIf};
+use parking_lot::Mutex;
+use tables::Id;
+use tokio::sync::OnceCell;
+
+use crate::{Call, ResultShape, Scope};
+
+/// Where a question, or a call of `why_not` or `trace`, is read. The call that it is asked with has the point and the captures.
+pub struct Place {
+    /// By which the scope knows its text.
+    pub name: String,
+    /// The statements that come before it.
+    pub earlier: WhatIf,
+    /// The statement of a scenario that reads it, if one does.
+    pub step: Option<Arc<Step>>,
+}
+
+/// A question's rows at one place, in memory.
+#[derive(Clone)]
+pub struct Answered {
+    pub table: Table,
+    pub rows: Input,
+    pub shape: ResultShape,
+}
+
+/// Runs a question as a statement of its own.
+pub type Ask = Arc<dyn Fn(Call, Place) -> BoxFuture<'static, Result<Answered>> + Send + Sync>;
+
+/// The rows of the questions that scenarios' statements have read.
+#[derive(Default)]
+pub struct Kept(Mutex<BTreeMap<Context, Arc<OnceCell<Answered>>>>);
+
+/// All that decides the rows of a statement's question.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Context {
+    name: String,
+    /// The earlier statements and then its own, each with its inputs spelled out, since `1.0` is not `1.00` here.
+    steps: Vec<(StepId, String)>,
+    /// How many of the earlier ones are [as captured](Step::is_as_captured).
+    as_captured: usize,
+    captures: Vec<Id>,
+}
+
+/// The statements' questions that no input of an exploration reaches. Their rows serve all its points.
+#[derive(Default)]
+pub struct Steady {
+    pub places: Vec<(StepId, String)>,
+    pub kept: Kept,
+}
+
+impl Scope {
+    /// Whether the name is that of a statement in `FROM`.
+    pub fn is_asked(&self, name: &str) -> bool {
+        language::Answer::is_call(name) && !self.answers.contains_key(name)
+    }
+
+    /// Whether an exploration asks what this name stands for at each of its points.
+    pub fn is_asked_at_each_point(&self, name: &str) -> bool {
+        language::Answer::is_question(name) || self.reaches.contains_key(name)
+    }
+
+    /// The rows of the question at this place.
+    pub async fn ask(&self, call: &Call, place: Place) -> Result<Answered> {
+        let ask = self.ask.as_ref().expect("a running statement can ask its questions");
+        let Some(step) = &place.step else { return ask(call.clone(), place).await };
+        let is_here = |(id, name): &(StepId, String)| *id == step.id && *name == place.name;
+        let (kept, point): (_, &[Coordinate]) = match &self.steady {
+            Some(steady) if steady.places.iter().any(is_here) => (&steady.kept, &[]),
+            _ => (&*call.kept, &call.point),
+        };
+        let spelled = |step: &Arc<Step>| (step.id, format!("{:?}", step.point(point)));
+        let context = Context {
+            name: place.name.clone(),
+            steps: place.earlier.steps().iter().chain([step]).map(spelled).collect(),
+            as_captured: place.earlier.steps().iter().filter(|step| step.is_as_captured).count(),
+            captures: call.captures_around.iter().map(|found| found.entry.id).collect(),
+        };
+        let rows = kept.0.lock().entry(context).or_default().clone();
+        rows.get_or_try_init(|| ask(call.clone(), place)).await.cloned()
+    }
+}
