@@ -71,7 +71,7 @@ build-tools:
 
 # PostgreSQL is the oracle. The rest are the real clients that the tests drive.
 test-tools: $(PYTHON)/requirements.txt target/drivers/requirements.txt target/dbt/requirements.txt target/lakes/requirements.txt
-	@scripts/install etcd postgresql jdbc chromium
+	@scripts/install etcd postgresql jdbc chromium spreadsheet
 
 $(PYTHON)/requirements.txt: $(REQUIREMENTS)
 $(SPEED_PYTHON)/requirements.txt: speed/requirements.txt

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 842 are mended, and 62 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 843 are mended, and 62 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -606,6 +606,7 @@ Each has a page: how it showed, its cause, its fix and its test. 842 are mended,
 | [A `REVOKE` stops neither an open cursor nor an uncommitted write, if the table is dropped afterwards](drop_undoes_a_revoke_for_cursors_and_commits.md) | Work on a dropped table gets `42501` if its node had no lease at the drop, or has heard of 4 MiB of drops since. |
 | [An analyst filled the disk with captures that she had dropped](dropped_captures_fill_the_disk.md) | On a disk that is nearly full, a capture can [wait for a few seconds](capture_is_refused_just_after_a_drop.md) after another was dropped. Each capture of an analyst's reads the manifests that are superseded. |
 | [A user who had been dropped came back after a voter had stalled](dropped_user_comes_back.md) | One more transaction for each change of a user. |
+| [A spreadsheet parts an exported text at a semicolon or tab, and runs the rest as a formula](export_runs_a_formula_after_a_semicolon.md) | The tests need LibreOffice. A program that reads an export must pass over the mark, as `COPY` and pandas do. |
 | [`ALLOW (SCENARIO name)` lifted a parameter's limit for a value that fails](failing_setting_lifts_a_parameters_limit.md) |  |
 | [A user without the table reads a chosen customer's total, if his id is a float, has a scale, or orders a window](float_key_or_window_order_singles_out_a_customer.md) | Under `ALL`, such a user can no longer set a fee that is carried along in a hidden `GROUP BY`, until the owner adds a line that names it. |
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |

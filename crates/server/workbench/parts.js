@@ -98,6 +98,9 @@ export function Copy({ label, text }) {
 /** A spreadsheet would run a text that begins so as a formula, unless an apostrophe comes first. */
 const asText = (value) => value?.replace(/^(?=\s*[=+\-@]|[\t\r])/, "'");
 
+/** Quotes tell an empty text from NULL, and keep a spreadsheet from parting a text at its other separators. */
+const needsQuotes = (value) => /^$|[;\t]/.test(value);
+
 /** Of a view that shows only some rows, or subtotals among them, it takes `whole`: a statement, and perhaps names for its columns. */
 export function Export({ result, whole }) {
   const exporting = useAction();
@@ -106,8 +109,8 @@ export function Export({ result, whole }) {
     const areFigures = columns.map(({ type }) => isFigure(type));
     const lines = rows.map((row) => row.map((value, place) => (areFigures[place] ? value : asText(value))));
     const header = columns.map(({ name }, place) => asText(whole?.names?.[place] ?? name));
-    const csv = Papa.unparse([header, ...lines], { newline: "\n", quotes: (value) => value === "" });
-    const href = URL.createObjectURL(new Blob([csv, "\n"], { type: "text/csv" }));
+    const csv = Papa.unparse([header, ...lines], { newline: "\n", quotes: needsQuotes });
+    const href = URL.createObjectURL(new Blob([Papa.BYTE_ORDER_MARK, csv, "\n"], { type: "text/csv" }));
     Object.assign(document.createElement("a"), { href, download: "result.csv" }).click();
     URL.revokeObjectURL(href);
   }

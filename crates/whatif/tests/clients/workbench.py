@@ -1,5 +1,6 @@
 """The workbench's figures and actions, one at a time, in a real browser. The argument is the node's HTTP address."""
 
+import codecs
 import csv
 import io
 import sys
@@ -10,6 +11,7 @@ import pyarrow
 import pyarrow.parquet
 from browser import opened, tile
 from playwright.sync_api import expect
+from spreadsheet import opened_in_a_spreadsheet
 
 ADDRESS = f"http://{sys.argv.pop()}/"
 DOUBLED = "WHAT IF (UPDATE plans SET rate = rate * 2)"
@@ -60,10 +62,13 @@ class Workbench(TestCase):
         self.field("SQL").fill(sql)
         self.click("Run")
 
-    def exported(self):
+    def exported_file(self):
         with self.page.expect_download() as download:
             self.click("Export CSV")
-        return download.value.path().read_text()
+        return download.value.path().read_bytes()
+
+    def exported(self):
+        return self.exported_file().decode("utf-8-sig")
 
     def await_a_poll(self):
         """Returns once the page has drawn a catalog that it read after this call."""
@@ -541,6 +546,17 @@ class Typed(Workbench):
         self.run_sql("""SELECT '<img src=nowhere>' AS "<b>", '=1+1' AS "@a", -1.5 AS n, '' AS empty, NULL AS none""")
         expect(self.page.locator(".table")).to_contain_text("<b>@anemptynone<img src=nowhere>=1+1")
         self.assertEqual(self.exported(), "<b>,'@a,n,empty,none\n<img src=nowhere>,'=1+1,-1.5,\"\",\n")
+
+    def test_a_real_spreadsheet_shows_an_exports_texts_and_figures(self):
+        kept = ["Zürich 東京", "a;=1+1", "a\t=1+1", "a,=1+1", "a\n=1+1", 'a";=1+1;"', "north; east"]
+        marked = ["=1+1", "+1", "-1+1", "@SUM(1;1)"]
+        rows = ", ".join(f"('{text}', -{place}.5)" for place, text in enumerate(kept + marked))
+        self.run_sql(f'SELECT * FROM (VALUES {rows}) v ("name;=1+1", figure) ORDER BY 2 DESC')
+        self.expect_text("north; east")
+        file = self.exported_file()
+        shown = [[text, -place - 0.5] for place, text in enumerate(kept + [f"'{text}" for text in marked])]
+        self.assertEqual(opened_in_a_spreadsheet(file), [["name;=1+1", "figure"], *shown])
+        self.assertTrue(file.startswith(codecs.BOM_UTF8), "Excel takes a file without the mark for the system's code page")
 
     def test_a_query_without_a_scenario_shows_no_difference(self):
         self.run_sql("SELECT * FROM usage WHERE name = 'Plus'")
