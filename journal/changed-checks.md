@@ -141,11 +141,12 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | `questions::points_targets_and_questions_in_statements…`, again | It expected an axis over moved columns to be refused. It now expects the captured value. |
 | `whatif-bench refreshes` | Stricter. Two errors were always equal. They must now have the same code, unless both are about data (class 22), where the order of the terms decides. |
 
-## Questions at their places
+## Questions and editions
 
 | Check | What changed | The rule |
 |---|---|---|
 | `questions::points_targets_and_questions_in_statements_see_the_tables_as_captured` | A statement's question beside two versions gives rows, where it got `42P09`. That refusal is now demanded of an axis. | [A question in a statement is a subquery](a-question-and-its-place.md) |
+| `time_zones::random_captures_answer_as_new_ones_do_under_one_edition` | Stricter. A capture may have a further class, and is asked eight more scenarios. | No answer mixes two editions |
 
 ## Restored in 0.5
 

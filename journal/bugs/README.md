@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 843 are mended, and 62 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 844 are mended, and 61 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -8,7 +8,6 @@ Each has a page: how it showed, its cause, its fix and its test. 843 are mended,
 | Bug | Class |
 |---|---|
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
-| [An accepted capture answers a scenario that reads a changed time zone with a figure that neither edition gives](accepted_capture_takes_a_scenario_of_another_edition.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
 | [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
@@ -171,6 +170,7 @@ Each has a page: how it showed, its cause, its fix and its test. 843 are mended,
 | [Rows vanished in some runs of a query over a float sum or over groups of a plain numeric](a_subquery_computed_twice_disagrees.md) | Only in what is computed twice: the terms of one float sum are sorted, and have to fit in one node's memory, and `min`, `max` and group keys of plain numerics, floats and intervals go through text. `Function::Spelled` is a new variant, so a node of 0.2 refuses such plans. |
 | [A query with the word `version` or `current_user` in it is computed in floats, or loses its error](a_word_sends_a_query_to_another_engine.md) | Such constructs get `0A000` beside the catalog's relations. No document offered them. |
 | [`COMPARE` on an accepted capture had its sides in two editions of a time zone](accepted_capture_compares_two_editions.md) | That statement is refused until the capture is refreshed. |
+| [An accepted capture answers a scenario that reads a changed time zone with a figure that neither edition gives](accepted_capture_takes_a_scenario_of_another_edition.md) | Such a scenario is rerun, or gets `WI001`. Only the capture's own zones are known to be unchanged, so any other counts. An accepted capture's sweeps go point by point, and it may do without cached levels. |
 | [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) |  |
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
 | [After `DROP COLUMN`, a join's list of aliases went by the captured places](aliases_of_a_join_have_the_captured_places.md) |  |

@@ -1,6 +1,6 @@
 # An accepted capture answers a scenario that reads a changed time zone with a figure that neither edition gives
 
-State: open
+State: mended
 Class: wrong
 Found by: `time_zones::random_captures_answer_as_new_ones_do_under_one_edition`, seed 1000
 
@@ -8,10 +8,9 @@ Found by: `time_zones::random_captures_answer_as_new_ones_do_under_one_edition`,
 
 **Cause.** The terms go by the old rules, and the scenario's condition by the new ones. Nothing looks at the zones of a declared scenario.
 
-**Fix.** None was tried. Refuse such a scenario on accepted terms. Until then that test fails on some seeds beyond CI's.
+**Fix.** A scenario counts as not declared if a zone went into it that may have changed: in an expression, a constant, a subquery, a question or a sweep's axis (`capture/src/editions.rs`).
+So it does if its level's residual reads such a zone, as under `INSERT` or `ALLOW (ALL)`, which mixed the editions too. Terms into which no old rule went answer all the same.
 
-**Way round.** Refresh the capture, or write the scenario without that zone.
+**Test.** `time_zones::random_captures_answer_as_new_ones_do_under_one_edition`, which now has those forms, and failed on seed 1.
 
-**Test.** `bugs/open/wrong/accepted_capture_takes_a_scenario_of_another_edition.py`.
-
-**Cost.** None.
+**Cost.** Such a scenario is rerun, or gets `WI001`. Only the capture's own zones are known to be unchanged, so any other counts. An accepted capture's sweeps go point by point, and it may do without cached levels.

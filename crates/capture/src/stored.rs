@@ -166,6 +166,7 @@ impl Capture {
     /// The classes that the scenario's text fits, or `WI001`, which is also what terms that are in doubt give.
     fn fit<'a>(&'a self, scenario: &'a Scenario) -> Result<Admission<'a>> {
         let admission = Admission::new(scenario, &self.declaration, &self.variables.content)?;
-        self.doubts.check(scenario).map(|()| admission)
+        self.doubts.check(scenario)?;
+        self.check_one_edition(scenario, admission.presumed()).map(|()| admission)
     }
 }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use exact::{Code, Error, Numeric, Result, Type, Value};
+use exact::{Code, Error, Numeric, Result, Type, Value, ZoneRules};
 use itertools::Itertools;
 
 use crate::{Name, Select};
@@ -16,6 +16,8 @@ pub struct Axis {
     /// Without the `$`.
     pub name: Name,
     pub(crate) extent: Extent,
+    /// The time zones that its constants were computed in.
+    pub zones: ZoneRules,
 }
 
 #[derive(Clone, Debug)]

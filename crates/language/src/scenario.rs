@@ -4,7 +4,7 @@
 //! a change is not decided here.
 
 use algebra::Plan;
-use exact::{Column, Expr, Value};
+use exact::{Column, Expr, Value, ZoneRules};
 
 use crate::Action;
 
@@ -14,6 +14,8 @@ pub struct Scenario {
     pub changes: Vec<Change>,
     /// Each `SET`, in the order written: the parameter's place in the declaration, and a value of its type.
     pub parameters: Vec<(usize, Value)>,
+    /// The time zones that went into it. They are noted only for a capture whose terms have other rules.
+    pub zones: ZoneRules,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -46,6 +48,13 @@ impl Edit {
     /// What picks its rows, unless it brings them.
     pub fn condition(&self) -> Option<&Expr> {
         if let Edit::Update { condition, .. } | Edit::Delete { condition } = self { Some(condition) } else { None }
+    }
+
+    /// These rules, and those of the time zones that it may look up.
+    pub fn zone_rules(&self, mut rules: ZoneRules) -> ZoneRules {
+        let set = if let Edit::Update { set, .. } = self { &set[..] } else { &[] };
+        set.iter().map(|(_, value)| value).chain(self.condition()).for_each(|expr| rules.include(expr));
+        rules
     }
 
     /// What a class has to allow for it.

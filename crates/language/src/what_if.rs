@@ -145,7 +145,7 @@ impl WhatIf {
     pub fn outline(&self, declaration: &Declaration) -> Scenario {
         let plain = self.0.iter().filter(|step| !step.is_joined);
         let changes = plain.filter_map(|step| step.outline(declaration.tables.get(&step.target.text)?));
-        Scenario { changes: changes.collect(), parameters: Vec::new() }
+        Scenario { changes: changes.collect(), ..Scenario::default() }
     }
 
     /// Refuses a scenario whose plans would be too deep.

@@ -623,6 +623,7 @@ impl Session {
         Call {
             dates: language::Dates::default(),
             editions: Arc::default(),
+            zones_of_point: Default::default(),
             captures_around: Arc::default(),
             kept: Arc::default(),
             dataflow: self.dataflow(),

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dataflow::Input;
-use exact::Result;
+use exact::{Result, ZoneRules};
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use language::{Coordinate, Step, StepId, Table, WhatIf};
 use parking_lot::Mutex;
@@ -37,9 +38,11 @@ pub struct Answered {
 /// Runs a question as a statement of its own.
 pub type Ask = Arc<dyn Fn(Call, Place) -> BoxFuture<'static, Result<Answered>> + Send + Sync>;
 
-/// The rows of the questions that scenarios' statements have read.
+/// The rows of the questions that scenarios' statements have read, with the time zones that went into them.
 #[derive(Default)]
-pub struct Kept(Mutex<BTreeMap<Context, Arc<OnceCell<Answered>>>>);
+pub struct Kept(Mutex<BTreeMap<Context, Arc<Once>>>);
+
+type Once = OnceCell<(Answered, ZoneRules)>;
 
 /// All that decides the rows of a statement's question.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -87,6 +90,10 @@ impl Scope {
             captures: call.captures_around.iter().map(|found| found.entry.id).collect(),
         };
         let rows = kept.0.lock().entry(context).or_default().clone();
-        rows.get_or_try_init(|| ask(call.clone(), place)).await.cloned()
+        let asking =
+            || ZoneRules::consulted_during(ask(call.clone(), place)).map(|(rows, zones)| rows.map(|it| (it, zones)));
+        let (rows, zones) = rows.get_or_try_init(asking).await?;
+        ZoneRules::note(|rules| rules.with(zones));
+        Ok(rows.clone())
     }
 }

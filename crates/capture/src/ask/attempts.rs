@@ -201,8 +201,9 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
 
 /// The final verdict.
 async fn settle<'a>(call: &Call, asked: &Asked<'_>, verdict: &Verdict<'a>) -> Result<Verdict<'a>> {
+    let of_one_edition = |own| asked.capture.check_one_edition(&asked.database.scenario, &own).map(|()| own);
     match verdict {
-        Verdict::Presumed(admission) => match validate(call, asked.found, admission).await {
+        Verdict::Presumed(admission) => match validate(call, asked.found, admission).await.and_then(of_one_edition) {
             Ok(valuation) => Ok(Verdict::Declared(valuation)),
             Err(error) => undeclared(call, asked, error, call.settings.counts_changes()).await,
         },

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use algebra::{Plan, Source};
 use dataflow::Batches;
-use exact::{Code, Error, Expr, Result, Value};
+use exact::{Code, Error, Expr, Result, Value, ZoneRules};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
@@ -137,7 +137,13 @@ impl<'a> Asker<'a> {
                 let places =
                     needed_statements(self.scope, what_if, |_, step| is_for(self.scope, (found, capture), step));
                 let mut database = Database::new(self.call, self.scope, Some((found, capture)));
-                database.apply(what_if, &places, self).await?;
+                if capture.doubts.has_other_zones() {
+                    let (applied, zones) =
+                        ZoneRules::consulted_during(database.apply(what_if, &places, self).boxed()).await;
+                    database.scenario.zones = applied.map(|()| zones.with(&self.call.zones_of_point))?;
+                } else {
+                    database.apply(what_if, &places, self).await?;
+                }
                 let (source, database) = (Source::Named(name.clone()), database.named_as_captured());
                 asked.push(Asked { source, found, capture, database, traced: None });
                 used.extend(places);

@@ -44,7 +44,9 @@ impl Subject {
         let [(name, found, capture)] = Capture::among(scope, &self.select.relations())?[..] else { return Ok(None) };
         let absences = points.iter().flat_map(|point| &point.left_out).copied().counts();
         let is_used = |place: usize| absences.get(&place) != Some(&points.len());
-        if !self.leaves_all_else_alone(name, capture, |place| absences.contains_key(&place) && is_used(place)) {
+        if capture.doubts.has_other_zones()
+            || !self.leaves_all_else_alone(name, capture, |place| absences.contains_key(&place) && is_used(place))
+        {
             return Ok(None);
         }
         let named = Name { text: name.clone(), position: 0 };
@@ -58,7 +60,6 @@ impl Subject {
             if ask::admit(&call, &asked).await?.is_none() {
                 return Ok(None);
             }
-            asked.note_edition(false)?;
         }
 
         let first_parameter = capture.declaration.parameters.len();

@@ -1,7 +1,7 @@
 //! `SWEEP`: the rows at each point of a grid, behind the point's coordinates. The last axis moves fastest.
 
 use dataflow::Batches;
-use exact::{Code, Error, Result, Type, Vector};
+use exact::{Code, Error, Result, Type, Vector, ZoneRules};
 use futures::{StreamExt, TryStreamExt, stream};
 use language::{Axis, Coordinate, Field, Ticks, WhatIf};
 use term_executor::Batch;
@@ -15,9 +15,11 @@ const AXES_MAX: usize = 8;
 /// Of all inputs at all points.
 const VALUES_MAX: u64 = 2_000_000;
 
-pub(super) async fn answer(subject: Subject, axes: &[Axis], fields: &[Field]) -> Result<Batches> {
+pub(super) async fn answer(mut subject: Subject, axes: &[Axis], fields: &[Field]) -> Result<Batches> {
     let baseline = subject.at_baseline(axes.iter().filter_map(|axis| Some(axis.query()?.0)).collect()).await?;
-    let axes = with_values(&baseline, axes).await?;
+    let (axes, zones) = ZoneRules::consulted_during(with_values(&baseline, axes)).await;
+    let axes = axes?;
+    subject.call.zones_of_point = zones.with(&subject.call.zones_of_point);
     let count = count_points(&axes)?;
     for Ticks { name, .. } in axes.iter().filter(|ticks| ticks.mixes_integers_and_fractions()) {
         subject.call.notice(format!(

@@ -105,7 +105,7 @@ pub(crate) async fn for_scenario<'a>(
     let (committed, context, mode) = (&capture.polynomials.content, cost_context(call), call.settings.level_cache());
     let needed = committed.needed_by(valuation, context);
     let Some(snapshot) = &found.snapshot else { return levels };
-    if mode == LevelCache::Off || !committed.might_gain(&needed, context) {
+    if mode == LevelCache::Off || !committed.might_gain(&needed, context) || capture.may_mix_editions(committed) {
         return levels;
     }
     let (cache, manifest) = (&call.dataflow.node.cache, snapshot.id());

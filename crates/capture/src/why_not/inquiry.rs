@@ -61,7 +61,10 @@ impl<'a> Inquiry<'a> {
         valuation: &Valuation,
     ) -> Result<Option<(Inquiry<'a>, Option<Inquiry<'a>>)>> {
         let under = |kept: &'a Option<Kept>, valuation: &Valuation, has_clues| -> Result<Option<Inquiry<'a>>> {
-            let Some(kept) = kept.as_ref().filter(|kept| written::tells_limits_apart(&kept.relaxations)) else {
+            let serves = |kept: &&Kept| {
+                written::tells_limits_apart(&kept.relaxations) && !capture.may_mix_editions(&kept.polynomials.content)
+            };
+            let Some(kept) = kept.as_ref().filter(serves) else {
                 return Ok(None);
             };
             let Evaluation { plan, terms, .. } = kept.polynomials.content.plain(valuation)?;

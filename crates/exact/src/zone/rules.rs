@@ -2,6 +2,8 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,8 +27,45 @@ pub struct ZoneRules {
 impl ZoneRules {
     /// The zones that some work on this thread looks up. A constant that it computes from one shows no trace of that.
     pub fn consulted_by<T>(work: impl FnOnce() -> T) -> (T, ZoneRules) {
-        CONSULTED.set(Some(ZoneRules::default()));
-        (work(), CONSULTED.take().expect("such work is not nested"))
+        /// Work further out has consulted them too.
+        struct Outer(Option<ZoneRules>);
+        impl Drop for Outer {
+            fn drop(&mut self) {
+                let own = CONSULTED.replace(self.0.take()).unwrap_or_default();
+                ZoneRules::note(|rules| rules.with(&own));
+            }
+        }
+        let _outer = Outer(CONSULTED.replace(Some(ZoneRules::default())));
+        (work(), CONSULTED.with_borrow(Clone::clone).unwrap_or_default())
+    }
+
+    /// The same for work that waits, but not for the tasks that it starts.
+    pub async fn consulted_during<T>(work: impl Future<Output = T>) -> (T, ZoneRules) {
+        let (mut work, mut all) = (pin!(work), ZoneRules::default());
+        let outcome = poll_fn(|context| {
+            let (progress, own) = ZoneRules::consulted_by(|| work.as_mut().poll(context));
+            all = own.with(&all);
+            progress
+        });
+        (outcome.await, all)
+    }
+
+    /// Has further zones count as consulted, if anybody asks.
+    pub fn note(add: impl FnOnce(ZoneRules) -> ZoneRules) {
+        CONSULTED.set(CONSULTED.take().map(add));
+    }
+
+    /// Those of both, which are of one edition.
+    pub fn with(mut self, other: &ZoneRules) -> ZoneRules {
+        self.zones.extend(other.zones.clone());
+        ZoneRules { all: self.all.or(other.all), ..self }
+    }
+
+    /// Whether each of these zones is known to be the same among the `others`. A fixed offset always is.
+    pub fn agree_with(&self, others: &ZoneRules) -> bool {
+        let is_fixed = |name: &str| !name.contains('/') || name.starts_with("Etc/");
+        self.all.is_none_or(|all| others.all == Some(all))
+            && self.zones.iter().all(|(name, print)| is_fixed(name) || others.zones.get(name) == Some(print))
     }
 
     /// With those that an expression may look up.

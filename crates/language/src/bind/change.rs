@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use exact::{Code, Error, Expr, Result, Type, Value};
+use exact::{Code, Error, Expr, Result, Type, Value, ZoneRules};
 use sqlparser::ast;
 
 use super::Binder;
@@ -113,6 +113,7 @@ impl Binder<'_> {
         self.written_costs = WrittenCosts::default();
         self.typing.start_statement();
         let edit = self.within(scope, Clause::Scenario, |binder| binder.edit(&step.verb, table))?;
+        ZoneRules::note(|rules| edit.zone_rules(rules));
         let mut reads: Vec<_> = self.scopes.mentions.iter().map(|mention| mention.column.id as usize).collect();
         reads.sort_unstable();
         reads.dedup();

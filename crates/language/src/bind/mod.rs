@@ -334,6 +334,7 @@ impl<'a> Binder<'a> {
     /// Only the `needed` ones of its columns will be read.
     fn finish_plan_for(&mut self, plan: Plan, needed: Vec<exact::Column>) -> Result<Plan> {
         let plan = self.without_lacking_columns(plan, needed)?;
+        exact::ZoneRules::note(|rules| plan.zone_rules(rules));
         let is_captured = self.typing.parameters.is_some();
         if self.typing.describing {
             return Ok(plan);

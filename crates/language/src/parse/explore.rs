@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use exact::{Code, Error, Numeric, Result, Type, Value};
+use exact::{Code, Error, Numeric, Result, Type, Value, ZoneRules};
 use sqlparser::ast;
 use sqlparser::tokenizer::Token;
 
 use super::tokens::is_word;
 use super::{Reader, table};
 use crate::axis::Extent;
-use crate::{Attribution, Axis, Command, CreateScenario, Exploration, Select, WhatIf};
+use crate::{Attribution, Axis, Command, CreateScenario, Exploration, Name, Select, WhatIf};
 
 impl Reader<'_> {
     pub(super) fn create_scenario(&mut self, or_replace: bool) -> Result<Command> {
@@ -83,6 +83,11 @@ impl Reader<'_> {
 
     /// One axis, or one for each column of a query.
     fn axis(&mut self) -> Result<Vec<Axis>> {
+        let (extents, zones) = ZoneRules::consulted_by(|| self.extents());
+        Ok(extents?.into_iter().map(|(name, extent)| Axis { name, extent, zones: zones.clone() }).collect())
+    }
+
+    fn extents(&mut self) -> Result<Vec<(Name, Extent)>> {
         let mut names =
             if *self.peek() == Token::LParen { self.enclosed(Self::parameter)? } else { vec![self.parameter()?] };
         if self.at_query_of_points() {
@@ -90,7 +95,7 @@ impl Reader<'_> {
             self.expect(Token::LParen)?;
             let query = Arc::new(self.select()?);
             self.expect(Token::RParen)?;
-            let axis = |(place, name)| Axis { name, extent: Extent::Column(query.clone(), place) };
+            let axis = |(place, name)| (name, Extent::Column(query.clone(), place));
             return Ok(names.into_iter().enumerate().map(axis).collect());
         }
         let name = names.remove(0);
@@ -105,13 +110,13 @@ impl Reader<'_> {
                 Error::new(Code::TYPE_MISMATCH, format!("the values of ${} differ in type", name.text))
                     .at(name.position)
             })?;
-            return Ok(vec![Axis { name, extent: Extent::List(members, ty) }]);
+            return Ok(vec![(name, Extent::List(members, ty))]);
         }
         let mut is_whole = true;
         let from = self.number_after("from", &mut is_whole)?;
         let to = self.number_after("to", &mut is_whole)?;
         let step = self.at_word("step").then(|| self.number_after("step", &mut is_whole)).transpose()?;
-        Ok(vec![Axis { name, extent: Extent::Range { from, to, step, is_whole } }])
+        Ok(vec![(name, Extent::Range { from, to, step, is_whole })])
     }
 
     fn number_after(&mut self, word: &str, is_whole: &mut bool) -> Result<Numeric> {

@@ -114,6 +114,11 @@ impl Polynomials {
         self.levels.iter().map(|level| &level.residual)
     }
 
+    /// That of the committed level which serves a scenario.
+    pub fn residual_for(&self, valuation: &crate::Valuation) -> &Plan {
+        &self.levels[self.smallest_committed(&valuation.footprint())].residual
+    }
+
     /// The level with the fewest terms that covers the footprint; of equals, the coarser.
     pub(crate) fn smallest(&self, footprint: &Footprint) -> usize {
         let needed = footprint.within(&self.levels[0].live.classes);

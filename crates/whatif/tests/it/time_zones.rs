@@ -196,9 +196,11 @@ fn case_with_zones(random: &mut Random) -> (String, Vec<String>) {
     let since =
         random.pick(&["'2026-01-10 12:00 Europe/Paris'", "'2026-01-10 12:00 Europe/Berlin'", "'2026-01-10 02:00Z'"]);
     let total = random.pick(&["sum", "max", "avg"]);
+    let further =
+        random.pick(&["", "", "; ALL", "; INSERT INTO #", "; UPDATE # SET at", "; UPDATE # SET at WHERE id < 50"]);
     let create = format!(
         "CREATE CAPTURE @ AS SELECT {key} < 12 AS early, {total}(fee * {factor}) AS total FROM # WHERE {test} < 20 AND at > $since GROUP BY 1
-         ALLOW (UPDATE # SET fee; DELETE FROM # WHERE {scope} < 9; SET $since timestamptz DEFAULT {since})"
+         ALLOW (UPDATE # SET fee; DELETE FROM # WHERE {scope} < 9; SET $since timestamptz DEFAULT {since}{further})"
     );
     let scenarios = [
         "UPDATE # SET fee = fee * 2".to_owned(),
@@ -207,9 +209,22 @@ fn case_with_zones(random: &mut Random) -> (String, Vec<String>) {
         "DELETE FROM # WHERE id % 24 = 3".into(),
         "SET $since = '2026-01-11 00:00Z'; SET $since = DEFAULT".into(),
         "UPDATE # SET at = at + interval '1 hour'".into(),
+        "UPDATE # SET at = at + interval '5 hours' WHERE id < 50".into(),
+        "INSERT INTO # VALUES (0, 1000, '2026-01-12 08:00Z', 'Europe/Paris')".into(),
+        "SET $since = '2026-01-11 00:00 Europe/Paris'".into(),
+        "UPDATE # SET fee = 0 WHERE at < TIMESTAMP '2026-01-12 00:00' AT TIME ZONE 'Europe/Paris'".into(),
+        format!("UPDATE # SET fee = 0 WHERE id IN (SELECT id FROM # WHERE {picked} > 15)"),
+        format!("UPDATE # SET fee = 0 WHERE id IN (SELECT * FROM (WHAT IF () SELECT id FROM # WHERE {picked} > 15) q)"),
     ];
     let asked = scenarios.iter().flat_map(|it| ["", "COMPARE"].map(|how| format!("WHAT IF ({it}) {how} TABLE @")));
-    (create, asked.chain(["TABLE @".into()]).collect())
+    let axes = [
+        "TIMESTAMPTZ '2026-01-11 00:00 Europe/Paris'",
+        "SELECT TIMESTAMP '2026-01-11 00:00' AT TIME ZONE place FROM # WHERE id < 10",
+    ];
+    (
+        create,
+        asked.chain(["TABLE @".into()]).chain(axes.map(|axis| format!("SWEEP $since IN ({axis}) TABLE @"))).collect(),
+    )
 }
 
 #[test]
