@@ -150,7 +150,7 @@ Testers (models) who wrote none of these read them. What they did not list is as
 
 ## Restored in 0.5
 
-A tester (a model) who wrote none of them found the first six stricter. Nobody else has read the last.
+A tester (a model) who wrote none of them found the first six stricter. Another found the last stricter too, as well as `fuzz/refreshes.rs` and the later changes to `history.py` and `planted/run`.
 
 | Check | Now |
 |---|---|

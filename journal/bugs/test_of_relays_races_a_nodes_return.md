@@ -11,6 +11,8 @@ and as the manual says it gets shards only after ten seconds. The twenty inserts
 
 **Fix.** The test waits until every node is up and has shards. It still allows twenty tries. Two other tests that need work to reach a restarted node wait likewise:
 `a_node_that_dies_costs_a_shuffle_only_the_round_that_it_meets` and `other_nodes_log_a_statement_under_the_same_id`.
+A second reader (a model) found all three as strict as before, and looked for other races in the tests. Three unlikely ones now await what they need: the second node that is behind in
+`time_zones.rs`, the held request in `workbench.py`, and the failed request in `workbench_https.py`.
 
 **Test.** That test.
 

@@ -399,6 +399,8 @@ class Drafts(Workbench):
         self.page.route("**/api/sql", lambda it: held.append(it) if "UPDATE w" in it.request.post_data else it.fallback())
         self.run_sql("UPDATE wares SET fee = 0")
         self.click("Scenarios")
+        while not held:
+            self.page.wait_for_timeout(10)
         held[0].continue_()
         expect(self.page.get_by_text("What you left running has ended: UPDATE 3")).to_be_visible()
 

@@ -37,10 +37,12 @@ with opened(f"https://{sys.argv[2]}/", [f"--ignore-certificate-errors-spki-list=
     page.get_by_role("button", name="Run").click()
     page.get_by_label("User").fill("bob")
     page.get_by_label("Password").fill("b")
-    page.route("**/api/sql", lambda route: route.abort(), times=1)
+    is_cut = True
+    page.route("**/api/sql", lambda route: route.abort() if is_cut else route.fallback())
     page.keyboard.press("Enter")
     expect(page.get_by_role("alert")).to_contain_text("Failed to fetch")
     assert "analytical" not in page.content()
+    is_cut = False
     expect(page.locator("nav")).to_contain_text("bob")
     assert "analytical" not in page.evaluate("JSON.stringify(sessionStorage)") + page.content()
     expect(page.get_by_role("slider", name="rate")).to_have_value("0")

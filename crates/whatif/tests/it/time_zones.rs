@@ -58,7 +58,11 @@ fn no_answer_mixes_two_editions_and_a_node_that_is_behind_refuses_only_what_has_
     await_health(&service, 2)?;
     assert_eq!(scalar(&mut connect(&service, 2), "SHOW timezone_rules"), "2999a");
     assert_eq!(scalar(&mut connect(&service, 2), constant), "2026-01-10 09:00:00");
-    eventually("a node that is behind refuses the zone", || code(&service, 0, constant).as_deref() == Some("55000"));
+    for node in 0..2 {
+        eventually("a node that is behind refuses the zone", || {
+            code(&service, node, constant).as_deref() == Some("55000")
+        });
+    }
     for question in ["TABLE paris", "TABLE by_row", "SHOW POLYNOMIAL paris"] {
         assert_eq!(code(&service, 0, question).as_deref(), Some("55000"), "{question}");
     }
