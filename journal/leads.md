@@ -7,7 +7,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - A sort-merge join compares intervals as text. Joins of three million rows were right, but nobody confirmed that they took that join.
 - In [26 questions about a few customers](fuzzing.md) we answered where PostgreSQL failed. Nobody has looked whose row fails.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
-- A view that picks some of a `COMPARE`'s columns by a list of names, by `ORDER BY 5` or by `NATURAL JOIN` may get others once that has other keys, if its own columns stay the same.
 - A scenario's outer join can insert NULL into a `NOT NULL` column that is newer than its capture.
 - `INFER` merges the folders `t`, `true` and `True`, and loads a `real` 0.1 beside a file of doubles as 0.10000000149.
 - `CREATE OR REPLACE CAPTURE c CLONE c` may undo an `ALTER … ALLOW` that overlaps it.

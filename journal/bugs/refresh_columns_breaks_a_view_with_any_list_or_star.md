@@ -1,6 +1,6 @@
 # A lake's view with an unrelated `*` or list of names breaks when another column goes
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes
 
 **Cause.** `Entry::does_without` goes by the text.
 
-**Fix.** None was tried. Make the view again.
+**Fix.** The binder shows the item with [the columns that it had](../columns-as-stored.md), so no spelling matters.
 
-**Test.** `bugs/open/refused/refresh_columns_breaks_a_view_with_any_list_or_star.py`.
+**Test.** `test_a_view_goes_on_without_a_column_that_it_does_not_read` in `whatif/tests/clients/lakes/test_names_and_types.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A view of `answer()`, or of `what_if()` in rarer spellings, swaps columns once its capture is replaced
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the fixes
 
 **Cause.** `captures_taken_by_place` in `language/src/parse/tokens.rs` goes by tokens. It misses `answer()`, `$$` and `E` strings, and a list on a join's alias.
 
-**Fix.** None yet. Note the columns of each call as it is bound.
+**Fix.** The binder shows the item with [the columns that it had](../columns-as-stored.md), so no spelling matters.
 
-**Way round.** Take the columns by their names.
-
-**Test.** `bugs/open/wrong/view_of_answer_or_dollar_quoted_what_if_still_swaps_columns.py`.
+**Test.** `random_views::a_view_keeps_its_rows_unless_a_column_that_it_reads_is_gone`, and `formats/unrecorded-calls.slt` for the views of 0.4.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A view that takes the columns of `what_if()` by name is refused once they move
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the fixes
 
 **Cause.** `captures_taken_by_place` in `language/src/parse/tokens.rs` goes by tokens. It counts any `*` in the text.
 
-**Fix.** Only a view's own list of names counts no more. The rest needs the syntax tree.
+**Fix.** The binder shows the item with [the columns that it had](../columns-as-stored.md), so no spelling matters.
 
-**Way round.** Make the view again.
-
-**Test.** `bugs/open/refused/view_that_names_what_ifs_columns_is_refused_once_they_move.py`.
+**Test.** `random_views::a_view_keeps_its_rows_unless_a_column_that_it_reads_is_gone`, and `formats/unrecorded-calls.slt` for the views of 0.4.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A view with a list of names over `TABLE what_if(…)` swaps its columns
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes
 
 **Cause.** `captures_taken_by_place` goes by the text, and does not take `TABLE` for a `*`.
 
-**Fix.** None was tried. Write `SELECT` with the columns' names.
+**Fix.** The binder shows the item with [the columns that it had](../columns-as-stored.md), so no spelling matters.
 
-**Test.** `bugs/open/wrong/view_with_names_over_table_what_if_swaps_columns.py`.
+**Test.** `random_views::a_view_keeps_its_rows_unless_a_column_that_it_reads_is_gone`, and `formats/unrecorded-calls.slt` for the views of 0.4.
 
 **Cost.** None.

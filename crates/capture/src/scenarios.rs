@@ -10,7 +10,7 @@ use exact::{Code, Error, Result};
 use itertools::Itertools;
 use language::{Class, Command, CreateCapture, CreateScenario, Declaration, Mention, Name, Statement, WhatIf};
 use statement::{Call, Scope};
-use tables::{Binding, Body, Entry, Kind, NamedScenario, Publication, Transaction, unknown};
+use tables::{Binding, Body, Calls, Describe, Entry, Kind, NamedScenario, Publication, Transaction, unknown};
 
 use crate::build::in_definition;
 use crate::commit::{Intent, Making, publish};
@@ -21,14 +21,14 @@ const USES_MAX: usize = 256;
 const TEXT_BYTES_MAX: usize = 256 << 10;
 
 /// `CREATE SCENARIO`. `text` has its statements as they are to be kept.
-pub async fn create(call: &Call, create: &CreateScenario, text: String) -> Result<()> {
+pub async fn create(call: &Call, create: &CreateScenario, text: String, describe: &Describe<'_>) -> Result<()> {
     let name = &create.name.text;
     call.transaction.check_no_schema(name).await?;
     let entries = call.transaction.entries().await?;
     let declarations: Vec<_> =
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
     create.what_if.check_parameters(&declarations)?;
-    let body = bind(call, &create.what_if, text, &[]).await?;
+    let body = bind(call, &create.what_if, text, &[], describe).await?;
     write_out(&call.transaction, create.what_if.clone(), Some(create), &mut vec![]).await?;
 
     let entry = Entry::new(call.user.reference(), language::Table::of_fields(name, &[]), vec![], body);
@@ -42,7 +42,7 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String) -> Resul
 }
 
 /// `REFRESH SCENARIO`, which takes each of its names for what it means today.
-pub async fn refresh(call: &Call, name: &Name) -> Result<()> {
+pub async fn refresh(call: &Call, name: &Name, describe: &Describe<'_>) -> Result<()> {
     let old = call.transaction.find(&name.text).await?.ok_or_else(|| unknown(Kind::Scenario, name))?;
     call.user.check_may_remove(&old.entry, Kind::Scenario)?;
     let text = old.entry.scenario_text().expect("it is a scenario");
@@ -50,7 +50,7 @@ pub async fn refresh(call: &Call, name: &Name) -> Result<()> {
         let Command::CreateScenario(create) = Statement::parse(&NamedScenario::statement(text))?.command else {
             unreachable!("the statement creates a scenario")
         };
-        bind(call, &create.what_if, create.text, old.entry.asked()).await
+        bind(call, &create.what_if, create.text, old.entry.asked(), describe).await
     };
     let mut entry = Entry::clone(&old.entry);
     entry.body = rebinding.await.map_err(in_definition)?;
@@ -60,7 +60,13 @@ pub async fn refresh(call: &Call, name: &Name) -> Result<()> {
 
 /// The statements `what_if`, which have this text, with what their names mean now. One that nothing has keeps what it
 /// meant `before`, if that still exists.
-async fn bind(call: &Call, what_if: &WhatIf, text: String, before: &[Binding]) -> Result<Body> {
+async fn bind(
+    call: &Call,
+    what_if: &WhatIf,
+    text: String,
+    before: &[Binding],
+    describe: &Describe<'_>,
+) -> Result<Body> {
     let transaction = &call.transaction;
     let statement = NamedScenario::statement(&text);
     let mut names = transaction.bind(&statement, &Mention::all_within(&statement)?).await?;
@@ -77,11 +83,7 @@ async fn bind(call: &Call, what_if: &WhatIf, text: String, before: &[Binding]) -
             return Err(unknown(Kind::Table, table));
         }
     }
-    Ok(Body::Scenario(NamedScenario {
-        called: call.transaction.called_in(&text, &call.settings.search_path(&call.user.name)).await?,
-        text,
-        names,
-    }))
+    Ok(Body::Scenario(NamedScenario { calls: Some(Calls::of(&statement, describe).await?), text, names }))
 }
 
 /// The lines of `ALLOW` that these named scenarios need on the tables that a capture `reads`. The client is told them.

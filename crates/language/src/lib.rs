@@ -5,6 +5,7 @@
 
 mod alteration;
 mod answer;
+mod as_stored;
 mod axis;
 mod bind;
 mod build;
@@ -27,6 +28,7 @@ mod what_if;
 
 pub use alteration::{AlterTable, Alteration, CreateTableAs, Written};
 pub use answer::Answer;
+pub use as_stored::{AsStored, CallSite};
 pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::types::declared as declared_type;
@@ -61,7 +63,6 @@ pub use table::{Table, TableColumn};
 pub mod tokens {
     pub use crate::mention::name_behind_alias;
     pub use crate::parse::has_star;
-    pub use crate::parse::tokens::captures_taken_by_place;
     pub use crate::parse::tokens::{Positions, is_word, raw_tokens};
     pub use crate::syntax::{is_reserved, start};
 }

@@ -30,9 +30,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             };
             v2::reviewed(origin, capture(*encoded)?, &table.name)
         }
-        v1::Body::Scenario(text) => {
-            Body::Scenario(NamedScenario { text, called: vec![], names: identities.asked(old) })
-        }
+        v1::Body::Scenario(text) => Body::Scenario(NamedScenario { text, calls: None, names: identities.asked(old) }),
         v1::Body::View(view) => {
             let (inputs, asked) = (identities.inputs(&view), identities.asked(old));
             Body::View(View {
@@ -41,7 +39,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
                 asked,
                 refusal: view.refusal,
                 has_lasting_types: false,
-                called: vec![],
+                calls: None,
                 is_written: false,
             })
         }

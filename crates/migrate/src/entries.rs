@@ -19,16 +19,44 @@ use cluster::{Change, Cluster, Decision, Draft, Error, Names, Result, Snapshot, 
 use futures::{FutureExt, StreamExt, stream};
 use tables::{Entry, Kind, Note, decode, encode, to_cluster};
 
-use crate::{steps, stop_here, v1, v2};
+use crate::{Describer, calls, steps, stop_here, v1, v2};
 
 const KEPT: &str = "whatif.format1.";
 /// So many fit in one proposal, however long they are.
 const NAMES_A_COMMIT: usize = 48;
 const READS_AT_ONCE: usize = 16;
 
-pub(crate) async fn migrate(cluster: &Cluster) -> Result<()> {
+pub(crate) async fn migrate(cluster: &Cluster, describer: Describer) -> Result<()> {
     from_format_1(cluster).await?;
-    from_format_2(cluster).await
+    from_format_2(cluster).await?;
+    record_calls(cluster, describer).await
+}
+
+pub(crate) async fn record_calls(cluster: &Cluster, describer: Describer) -> Result<()> {
+    let names = cluster.fresh_names(|_| true).await?;
+    let manifests = manifests(&names).await?;
+    let entries = Vec::from_iter(manifests.iter().filter_map(|(name, old)| Some((name, old, Entry::of(old).ok()?))));
+    let hides_keys = |id| {
+        entries.iter().filter(|(.., entry)| entry.id == id).any(|(.., entry)| {
+            let text = entry.origin().map(|origin| &origin.over_tables);
+            entry.view().is_some() || text.is_some_and(|text| language::identifiers(text).contains("distinct"))
+        })
+    };
+    let (describe, mut changes) = (describer(cluster), vec![]);
+    for (name, old, entry) in &entries {
+        let Some(statement) = calls::unrecorded(entry) else { continue };
+        match calls::recorded(cluster, entry, &statement, &*describe, hides_keys).await {
+            Ok(entry) => changes.push(((*name).clone(), over_the_same_files(encode(&entry), old))),
+            Err(cause) if cause.is_crash() => {
+                tracing::error!(name, "an entry cannot be migrated, and is kept as it was")
+            }
+            Err(cause) => return Err(to_cluster(cause)),
+        }
+    }
+    for batch in changes.chunks(NAMES_A_COMMIT) {
+        commit(begin(cluster).await?, &names, batch.iter().cloned().collect()).await?;
+    }
+    Ok(())
 }
 
 /// Each entry is converted by itself.
@@ -94,7 +122,8 @@ async fn from_format_1(cluster: &Cluster) -> Result<()> {
 /// No I/O in the usual case.
 pub(crate) async fn are_any_old(cluster: &Cluster) -> Result<bool> {
     let manifests = manifests(&cluster.names(|_| false).await?.without_doubts()).await?;
-    Ok(manifests.values().any(|manifest| is_of_format_1(manifest) || is_due_from_format_2(manifest)))
+    let lacks_calls = |manifest| Entry::of(manifest).is_ok_and(|entry| calls::unrecorded(&entry).is_some());
+    Ok(manifests.values().any(|it| is_of_format_1(it) || is_due_from_format_2(it) || lacks_calls(it)))
 }
 
 fn is_of_format_1(manifest: &Snapshot) -> bool {

@@ -11,11 +11,12 @@
 //!
 //! What becomes of the entries of format 1 is a pure function of all of them. They are read as the frozen records of
 //! [`v1`], pass through the list of `steps`, and `convert` makes the records of today. Those of format 2 are read as they
-//! are, and `v2` reviews their captures.
+//! are, and `v2` reviews their captures. Lastly `calls` records the columns of the questions in views and named scenarios.
 //!
 //! **To change a stored record** in a way that `format` does not read by itself, freeze its copies in [`v1`] and `v2`, and
 //! have those make the new one.
 
+mod calls;
 mod convert;
 mod entries;
 mod identities;
@@ -28,7 +29,7 @@ mod values;
 use std::time::Duration;
 
 use cluster::{Cluster, Config, Result};
-use tables::Entry;
+use tables::{Describe, Entry};
 use tokio::time::{Instant, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -36,17 +37,20 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 const SEARCH_EVERY: Duration = Duration::from_secs(60);
 
+/// Describes what is committed in a cluster.
+pub type Describer = for<'a> fn(&'a Cluster) -> Box<Describe<'a>>;
+
 /// Joins the cluster, and returns once all that it stores is of this format, however long that takes.
-pub async fn open(config: Config) -> Result<Cluster> {
+pub async fn open(config: Config, describer: Describer) -> Result<Cluster> {
     let cluster = Cluster::open_migrating(config, keys::convert).await?;
     tokio::select! {
-        () = finish(&cluster) => {}
+        () = finish(&cluster, describer) => {}
         failure = cluster.failed() => {
             cluster.close().await;
             return Err(failure);
         }
     }
-    tokio::spawn(keep_watch(cluster.clone()));
+    tokio::spawn(keep_watch(cluster.clone(), describer));
     Ok(cluster)
 }
 
@@ -56,12 +60,19 @@ pub fn restored(body: &[u8]) -> exact::Result<Entry> {
     Ok(v2::converted(body, &entry).unwrap_or(entry))
 }
 
+/// Does for a backup's entries what needs all of them to be there. If that fails, the controller does it later.
+pub async fn finish_restored(cluster: &Cluster, describer: Describer) {
+    if let Err(cause) = entries::record_calls(cluster, describer).await {
+        tracing::warn!(%cause, "restored entries could not be migrated yet");
+    }
+}
+
 /// A catalog of an earlier format may be restored under running nodes, and a manifest that was lost may turn up.
-async fn keep_watch(cluster: Cluster) {
+async fn keep_watch(cluster: Cluster, describer: Describer) {
     let for_a_catalog = async {
         loop {
             sleep(RETRY_AFTER).await;
-            finish(&cluster).await;
+            finish(&cluster, describer).await;
         }
     };
     let for_manifests = async {
@@ -69,7 +80,7 @@ async fn keep_watch(cluster: Cluster) {
             if is_controller(&cluster)
                 && !cluster.is_migrating()
                 && entries::are_any_old(&cluster).await == Ok(true)
-                && let Err(cause) = entries::migrate(&cluster).await
+                && let Err(cause) = entries::migrate(&cluster, describer).await
             {
                 tracing::warn!(%cause, "entries that have turned up could not be migrated yet");
             }
@@ -84,13 +95,13 @@ async fn keep_watch(cluster: Cluster) {
 }
 
 /// Any node could migrate, and two at once do no harm. It is left to the controller so that the work is done once.
-async fn finish(cluster: &Cluster) {
+async fn finish(cluster: &Cluster, describer: Describer) {
     let mut reminded = Instant::now();
     while cluster.is_migrating() {
         // Nobody can drop a table meanwhile, nor go back to the previous program to do so.
         cluster.lend_reserve(true);
         if is_controller(cluster) {
-            if let Err(cause) = migrate(cluster).await {
+            if let Err(cause) = migrate(cluster, describer).await {
                 tracing::warn!(%cause, "the migration waits");
                 sleep(RETRY_AFTER).await;
             }
@@ -112,10 +123,10 @@ fn is_controller(cluster: &Cluster) -> bool {
     cluster.controller().as_deref() == Some(cluster.address())
 }
 
-async fn migrate(cluster: &Cluster) -> Result<()> {
+async fn migrate(cluster: &Cluster, describer: Describer) -> Result<()> {
     // What the previous program proposed is as good as committed.
     cluster.enact_proposals().await?;
-    entries::migrate(cluster).await?;
+    entries::migrate(cluster, describer).await?;
     values::migrate(cluster).await?;
     stop_here("migrate::converted");
     cluster.end_migration().await?;

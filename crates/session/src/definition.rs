@@ -4,7 +4,7 @@ use algebra::Distribution;
 use exact::{Code, Error, Result};
 use language::{CreateTable, CreateView, Field, Layout, Name, Table, TableColumn, is_temporary};
 use statement::{Call, Scope};
-use tables::{Annotations, Body, Entry, Kind, View};
+use tables::{Annotations, Body, Calls, Entry, Kind, View};
 
 use crate::listed_types;
 use crate::names::Resolver;
@@ -117,8 +117,8 @@ pub(crate) async fn create_view(
         true => query,
         false => format!("SELECT * FROM ({query}) AS query ({})", columns.join(", ")),
     };
-    let called = call.transaction.called_in(View::as_written(&query), resolver.search_path).await?;
-    let view = View { has_lasting_types, called, is_written: true, ..call.transaction.view_of(query).await? };
+    let calls = Some(Calls::of(&query, &*crate::view_columns::describer(resolver)).await?);
+    let view = View { has_lasting_types, calls, is_written: true, ..call.transaction.view_of(query).await? };
     if !is_temporary(name) && view.inputs.iter().chain(&view.asked).any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
     }

@@ -17,6 +17,7 @@ use crate::access::{self, Writes};
 use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
 use crate::resolve::Resolved;
+use crate::view_columns::{committed_columns, describer};
 use crate::{alter, change, date_style, definition, drop, external, purge, query, questions};
 
 /// Checks a statement without running it. It is inside `depth` others.
@@ -323,6 +324,7 @@ async fn carry_out(
         Command::Restore { path, number } => {
             let purges = backup::restore(call, loader, path, *number, migrate::restored).boxed().await?;
             purge::finish_restored(call, purges).boxed().await;
+            migrate::finish_restored(resolver.cluster, committed_columns).boxed().await;
             Ok(Outcome::Done("RESTORE".into()))
         }
         Command::Truncate(names) => definition::truncate(call, scope, names),
@@ -344,11 +346,15 @@ async fn carry_out(
         }
         Command::CreateScenario(create) => {
             let text = resolved.kept_text.clone().expect("it is a scenario's statement");
-            scenarios::create(call, create, text).boxed().await.map(|()| Outcome::Done("CREATE SCENARIO".into()))
+            scenarios::create(call, create, text, &*describer(resolver))
+                .boxed()
+                .await
+                .map(|()| Outcome::Done("CREATE SCENARIO".into()))
         }
-        Command::RefreshScenario(name) => {
-            scenarios::refresh(call, name).boxed().await.map(|()| Outcome::Done("REFRESH SCENARIO".into()))
-        }
+        Command::RefreshScenario(name) => scenarios::refresh(call, name, &*describer(resolver))
+            .boxed()
+            .await
+            .map(|()| Outcome::Done("REFRESH SCENARIO".into())),
         Command::Insert(insert) => {
             Ok(Outcome::Done(format!("INSERT 0 {}", load::insert(call, loader, scope, insert).await?)))
         }

@@ -199,9 +199,6 @@ impl Resolver<'_> {
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
             (names.before_views, names.reads_its_target) = (Some(before_views), reads_its_target);
         }
-        if !names.inner.is_empty() || !names.scope.answers.is_empty() {
-            Box::pin(crate::view_columns::check(*self, &names, depth)).await?;
-        }
         match names.scope.to_write_out.first() {
             None => Ok((resolved, names)),
             Some(view) => Err(Error::new(Code::new(b"42809"), format!("\"{view}\" is a view"))

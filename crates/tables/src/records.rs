@@ -123,8 +123,9 @@ pub struct View {
     /// reads a capture or a question, whose types may change under it.
     #[serde(default)]
     pub has_lasting_types: bool,
+    /// Absent until one of an earlier format has been migrated.
     #[serde(default)]
-    pub called: Vec<Called>,
+    pub calls: Option<Calls>,
     /// Whether the transaction that holds it has written its query, though perhaps the same as before.
     #[serde(skip)]
     pub is_written: bool,
@@ -136,17 +137,16 @@ pub struct NamedScenario {
     /// As written, in their parentheses, but that a bare name is one of the schema `public`.
     pub text: String,
     pub names: Vec<Binding>,
+    /// Absent until one of an earlier format has been migrated.
     #[serde(default)]
-    pub called: Vec<Called>,
+    pub calls: Option<Calls>,
 }
 
-/// A capture whose columns a stored text may take from `what_if()` by their places.
+/// What the questions in a stored text gave when that was stored, and its calls of `what_if()` and its kin.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Called {
-    /// As the string has it.
-    pub capture: String,
-    /// Those that it had when the text was stored.
-    pub columns: Vec<String>,
+pub struct Calls {
+    /// Of each, in the order written. Absent if it could not be described, as when a scenario reads what is yet to be made.
+    pub columns: Vec<Option<Vec<(String, exact::Type)>>>,
 }
 
 /// What a name in a stored text meant when that was stored.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use exact::Result;
-use language::{Command, Mention, Statement, identifiers};
+use language::Mention;
 
 use crate::entry::Entry;
 use crate::records::{Id, View};
@@ -15,25 +15,6 @@ impl View {
         let written = query.strip_prefix("SELECT * FROM (").and_then(|rest| rest.rsplit_once(") AS query ("));
         let written = written.filter(|(_, columns)| columns.find(')') == Some(columns.len().saturating_sub(1)));
         written.map_or(query, |(written, _)| written)
-    }
-}
-
-impl Entry {
-    /// Whether it is a view that is sure to mean the same without this column of a relation: its text has no such word, and
-    /// nothing that goes by the places of that relation's columns.
-    pub(crate) fn does_without(&self, relation: &str, column: &str) -> Result<bool> {
-        let Some(query) = self.view().map(|view| View::as_written(&view.query)) else { return Ok(false) };
-        let Ok(Statement { command: Command::Select { select, .. }, .. }) = Statement::parse(query) else {
-            return Ok(false);
-        };
-        let words = identifiers(query);
-        let may_need_it = words.contains(column)
-            || words.contains("natural")
-            || select.has_column_list()
-            || select.has_star_over(relation)
-            || Mention::all_in(query)?.iter().any(|it| it.name == relation && it.columns_taken > 0)
-            || !Mention::in_questions(query)?.is_empty();
-        Ok(!may_need_it)
     }
 }
 
@@ -51,7 +32,7 @@ impl Transaction {
         }
         Ok(View {
             has_lasting_types: false,
-            called: vec![],
+            calls: None,
             is_written: false,
             inputs: self.bind(&query, &read).await?,
             asked: self.bind(&query, &asked).await?,

@@ -7,7 +7,7 @@
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use language::{Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal};
+use language::{AsStored, Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal};
 
 use crate::entry::{Entry, Found};
 use crate::records::{Binding, BoundColumn, Id, NamedScenario};
@@ -41,6 +41,14 @@ impl Transaction {
         let statement = NamedScenario::statement(scenario.scenario_text().expect("it is a scenario"));
         let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0 };
         Ok(writer.write(&statement, Some(scenario)).await?.text.split_off(SCENARIO_HEAD.len()))
+    }
+
+    /// One of the questions in a view or a named scenario.
+    pub async fn write_out_question(&self, holder: &Entry, question: &str) -> Result<String> {
+        const HEAD: &str = "SELECT 1 FROM ";
+        let statement = format!("{HEAD}{question}");
+        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0 };
+        Ok(writer.write(&statement, Some(holder)).await?.text.split_off(HEAD.len()))
     }
 
     /// Whether a named scenario's text is sure to need no writing out, which is quick to tell.
@@ -87,7 +95,8 @@ impl Writer<'_> {
                 }
                 replacements.push((mention.clone(), item));
             }
-            Ok(Rewritten::new(text, replacements))
+            let calls = holder.map_or(Ok(vec![]), |holder| holder.calls_as_stored(text))?;
+            Ok(Rewritten::with_calls(text, replacements, calls))
         };
         writing.boxed()
     }
@@ -211,16 +220,27 @@ impl Writer<'_> {
             };
         }
         let goes_by_id = entry.id == binding.id && entry.kind() == Kind::Table;
-        let mut columns = vec![];
-        for BoundColumn { name, id, .. } in binding.columns.iter().filter(|column| column.is_used) {
+        let (mut columns, used) = (vec![], Vec::from_iter(binding.columns.iter().filter(|column| column.is_used)));
+        for BoundColumn { name, id, .. } in &used {
             let now = entry.column_ids().find(|now| if goes_by_id { now.1 == *id } else { now.0 == name });
             match now {
                 Some((now, _)) => columns.push((now, name.as_str())),
-                None if entry.external().is_some() && holder.does_without(&binding.name, name)? => {}
+                // Only the binder can tell whether a view reads it.
+                None if holder.view().is_some()
+                    && (!mention.is_in_question || entry.external().is_some())
+                    && entry.view().is_none() => {}
                 None => return Err(Mismatch::Gone.of_column(name, &binding.name, holder)),
             }
         }
-        Ok(with_columns(columns, &item))
+        if columns.len() == used.len() {
+            return Ok(with_columns(columns, &item));
+        }
+        let stored = AsStored {
+            holder: (holder.kind(), holder.table.name.clone()),
+            relation: Some(binding.name.clone()),
+            columns: used.iter().map(|column| (column.name.clone(), None)).collect(),
+        };
+        Ok(stored.around(&with_columns(columns, &item)))
     }
 
     /// What to write in `FROM` for an entry as it is.

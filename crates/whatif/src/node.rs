@@ -102,7 +102,7 @@ impl Node {
         let config = clustering::config(flags);
         let advice = config.advice.subscribe();
         let cluster = tokio::select! {
-            cluster = migrate::open(config) => cluster?,
+            cluster = migrate::open(config, session::committed_columns) => cluster?,
             Err(error) = advise_clients(advice, &sql, &access) => return Err(error),
         };
         server::Log::keep_backlog_in(flags.data.join("unread.log"));

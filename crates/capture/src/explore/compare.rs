@@ -134,7 +134,10 @@ pub(super) async fn answer(subject: Subject, roles: Roles, is_stepwise: bool, fi
     // How many of the statements each comparison applies, and what its rows begin with.
     let statements = subject.what_if.texts();
     let steps: Vec<(usize, Row)> = match is_stepwise {
-        true => statements.zip(1..).map(|(own, step)| (step, vec![Value::Int(step as i64), text(own)])).collect(),
+        true => statements
+            .zip(1..)
+            .map(|(own, step)| (step, vec![Value::Int(step as i64), text(&language::AsStored::plainly_in(own))]))
+            .collect(),
         false => vec![(statements.count(), vec![])],
     };
     let counts = [0].into_iter().chain(steps.iter().map(|(count, _)| *count));

@@ -132,7 +132,8 @@ impl Sums {
         let keys = order.iter().map(|row| self.rows[*row].0.clone()).collect_vec();
         let keys = batch_of(&types[2..2 + places.len()], &keys).columns;
         let head = |(text, step): (&str, i64)| {
-            let head = [(Value::Int(step), Type::Int4), (Value::Text(text.into()), Type::Text)];
+            let text = language::AsStored::plainly_in(text);
+            let head = [(Value::Int(step), Type::Int4), (Value::Text(text.as_str().into()), Type::Text)];
             let head = head.map(|(value, ty)| Vector::constant(value, ty, rows));
             Batch { rows, columns: [&head[..], &keys].concat() }
         };

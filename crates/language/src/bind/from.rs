@@ -19,7 +19,7 @@ use super::typing::common_type;
 use crate::build::decorrelate::{Decorrelator, depends};
 use crate::limits::{MAX_RELATIONS, too_complex};
 use crate::syntax::answer_name;
-use crate::{Name, OperatorKind};
+use crate::{AsStored, Name, OperatorKind};
 
 /// The side of a join whose rows are kept when they have no match.
 #[derive(Clone, Copy, PartialEq)]
@@ -142,6 +142,13 @@ impl Binder<'_> {
             TableFactor::Table { name: function, alias, .. } if let Some(name) = answer_name(source) => {
                 let (plan, columns) = self.scan(&name?)?;
                 (plan, function.0.last().and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
+            }
+            TableFactor::Derived { subquery, alias, .. } if let Some((stored, item)) = AsStored::of(subquery) => {
+                self.complexity.relations -= 1;
+                let (mut plan, scope) = self.source(item, moved)?;
+                let columns = self.as_stored(&mut plan, &scope.columns, &stored)?;
+                let name = if let TableFactor::Table { name, .. } = item { name.0.last() } else { None };
+                (plan, name.and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let bind = |binder: &mut Self| binder.rows(subquery, Consumer::Query);

@@ -159,6 +159,7 @@ pub struct Binder<'a> {
     complexity: Complexity,
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
     is_rehearsal: bool,
+    lost: shown::Lost,
     recipient: Recipient,
 }
 
@@ -193,6 +194,7 @@ impl<'a> Binder<'a> {
             written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),
             is_rehearsal: false,
+            lost: shown::Lost::default(),
             recipient: Recipient::Statement,
         }
     }
@@ -300,7 +302,7 @@ impl<'a> Binder<'a> {
             self.rehearse(|binder| binder.rows(tree, Consumer::Query))?;
         }
         let consumer = if self.typing.parameters.is_some() { Consumer::Capture } else { Consumer::Client };
-        let rows = self.rows(tree, consumer)?;
+        let rows = self.rows(tree, consumer).map_err(|error| self.lost.blamed_for(error))?;
         let BoundQuery { plan, outputs } = self.with_padded_outputs(tree, rows)?;
         let plan = self.finish_plan(plan)?;
         let fields = outputs.into_iter().map(|output| self.field(output.name, output.column)).collect();

@@ -1,15 +1,35 @@
-//! An earlier version of a table, read with the columns of today.
+//! An earlier version of a table, read with the columns of today. And the reverse, for [a stored text](AsStored).
 //!
 //! A scan shows all of today's columns in their places, so a `*`, an alias and an outer name mean what they would on the table itself.
 //! A column that the version cannot give is an error only if the finished plan depends on it.
 
 use algebra::{Plan, Source};
-use exact::{Column, Expr, Result, Type};
+use exact::{Code, Column, Error, Expr, Result, Type};
 
 use super::Binder;
+use super::scope::Columns;
+use crate::AsStored;
 
 /// Until its plan is finished, a scan has such a column at this position, plus its place among those shown.
 const FIRST_LACKING: usize = 1 << 32;
+/// The same for one that only a stored text has, plus its place among the [`Lost`].
+const FIRST_LOST: usize = 2 * FIRST_LACKING;
+
+/// The errors of the columns that stored texts have, and their items lack.
+#[derive(Default)]
+pub(super) struct Lost {
+    errors: Vec<Error>,
+    /// That of the first whose type is not known.
+    untyped: Option<Error>,
+}
+
+impl Lost {
+    /// Such a column is taken for a text, so what computes with it may not be bound at all.
+    pub fn blamed_for(&self, error: Error) -> Error {
+        let is_about_types = [Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH].contains(&error.code);
+        self.untyped.clone().filter(|_| is_about_types).unwrap_or(error)
+    }
+}
 
 /// One of the columns that a relation shows in `FROM`.
 #[derive(Clone)]
@@ -53,6 +73,46 @@ impl Binder<'_> {
         (Plan::Scan { source: Source::Named(name.to_owned()), columns }, sources)
     }
 
+    /// The `stored` columns of a relation that has these `now`. Its plan gains those that are lost.
+    pub(super) fn as_stored(&mut self, plan: &mut Plan, now: &Columns, stored: &AsStored) -> Result<Columns> {
+        let (mut columns, mut lost) = (Columns::new(), vec![]);
+        for (name, ty) in &stored.columns {
+            // Namesakes go by their order, while there are as many.
+            let found = Vec::from_iter(now.iter().filter(|it| it.0 == *name));
+            if found.len() == stored.columns.iter().filter(|it| it.0 == *name).count() {
+                columns.push(found[columns.iter().filter(|it| it.0 == *name).count()].clone());
+                continue;
+            }
+            let (column, error) = (self.builder.column(ty.unwrap_or(Type::Text)), stored.lost(name));
+            if ty.is_none() {
+                self.lost.untyped.get_or_insert(error.clone());
+            }
+            let place = self.lost.errors.iter().position(|known| *known == error).unwrap_or_else(|| {
+                self.lost.errors.push(error);
+                self.lost.errors.len() - 1
+            });
+            self.builder.lacking.insert(column, Default::default());
+            lost.push((FIRST_LOST + place, column));
+            columns.push((name.clone(), column.into()));
+        }
+        let mut node = plan;
+        while !lost.is_empty() {
+            node = match node {
+                Plan::Scan { columns, .. } => {
+                    columns.extend(lost);
+                    break;
+                }
+                Plan::Keep { input, columns } => {
+                    columns.extend(lost.iter().map(|(_, column)| *column));
+                    input
+                }
+                Plan::Sort { input, .. } | Plan::Extend { input, .. } => input,
+                _ => return Err(Error::unsupported("this kind of item in FROM")),
+            };
+        }
+        Ok(columns)
+    }
+
     /// Whether a column of the plan has only the values of the `lacking` one at this place in this relation.
     pub(super) fn copies_lacking(&self, plan: &Plan, column: Column, lacking: &(String, usize)) -> bool {
         self.builder.lacking.get(&column) == Some(lacking)
@@ -74,6 +134,9 @@ impl Binder<'_> {
             if let Plan::Scan { source: Source::Named(name), columns } = &node
                 && let Some((position, _)) = columns.iter().find(|column| is_lacking(column))
             {
+                if let Some(place) = position.checked_sub(FIRST_LOST) {
+                    return Err(self.lost.errors[place].clone());
+                }
                 self.relations.shown(name).expect("it was scanned as shown")[position - FIRST_LACKING]
                     .position
                     .clone()?;

@@ -63,7 +63,15 @@ impl PlanBuilder {
 
     /// `UNION ALL` of plans with the same types.
     pub fn union(&mut self, sides: Vec<Plan>) -> Plan {
-        let columns = sides[0].columns().iter().map(|column| self.column(column.ty)).collect();
+        let columns = Vec::from_iter(sides[0].columns().iter().map(|column| self.column(column.ty)));
+        // Like its branch's, such a column breaks no ties.
+        for side in if self.lacking.is_empty() { &[] } else { &sides[..] } {
+            for (column, own) in columns.iter().zip(side.columns()) {
+                if self.lacking.contains_key(&own) {
+                    self.lacking.insert(*column, Default::default());
+                }
+            }
+        }
         let flat = sides.into_iter().flat_map(|side| match side {
             Plan::Union { inputs, .. } => inputs,
             other => vec![other],

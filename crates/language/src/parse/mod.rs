@@ -1,6 +1,7 @@
 //! From text to statements. `sqlparser` reads queries, expressions and types; we drive it through the rest.
 
 mod alter;
+mod call_sites;
 mod capture;
 mod copy;
 mod cursor;
@@ -35,6 +36,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+pub(crate) use self::call_sites::call_sites;
 pub(crate) use self::capture::parameter_admitting;
 pub use self::dates::{casts_to_date, ordered_date_in_statement, ordered_date_in_string};
 use self::dialect::Ours;
@@ -107,6 +109,12 @@ pub(crate) fn questions(text: &str) -> Result<Vec<(u32, String)>> {
     Ok(tokenize(text)?.windows(3).filter_map(question).collect())
 }
 
+/// The reverse of [`exact::Type::name`].
+pub(crate) fn type_named(name: &str) -> Option<exact::Type> {
+    let written = with_reader(name, |reader| reader.read(Parser::parse_data_type)).ok()?;
+    Some(crate::declared_type(&written).ok()?.0)
+}
+
 /// Whether a select list has a `*`, which `TABLE` has too.
 pub fn has_star(text: &str) -> Result<bool> {
     let ends_item = |token: &Token| *token == Token::Comma || is_word(token, "from");
@@ -135,7 +143,7 @@ fn with_reader<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Re
 fn with_tokens<T>(text: &str, tokens: Vec<TokenWithSpan>, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
     let dialect = Ours::for_tokens(tokens.len());
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_PARSER_DEPTH).with_tokens_with_locations(tokens);
-    read(&mut Reader { text, positions: Positions::of(text), parser, mentions: None })
+    read(&mut Reader { text, positions: Positions::of(text), parser, mentions: None, calls: None })
 }
 
 struct Reader<'a> {
@@ -144,6 +152,7 @@ struct Reader<'a> {
     parser: Parser<'a>,
     /// Those so far, if they are wanted.
     mentions: Option<Vec<Mention>>,
+    calls: Option<call_sites::Calls>,
 }
 
 impl<'a> Reader<'a> {
@@ -487,6 +496,9 @@ impl<'a> Reader<'a> {
         }
         if let (Ok(read), Some(mentions)) = (&read, &mut self.mentions) {
             mentions.extend(mentions_in(read));
+        }
+        if let (Ok(read), Some(calls)) = (&read, &mut self.calls) {
+            _ = Visit::visit(read, calls);
         }
         read.map_err(|error| {
             let (ParserError::ParserError(message) | ParserError::TokenizerError(message)) = error else {

@@ -241,23 +241,6 @@ fn is_within_a_select(tokens: &[TokenWithSpan]) -> bool {
     false
 }
 
-/// The first argument of each `what_if()` whose columns a `*` or a list of names may take, also inside questions.
-pub fn captures_taken_by_place(text: &str) -> Vec<String> {
-    let all = raw_tokens(text).unwrap_or_default().into_iter().map(|it| it.token);
-    let tokens = Vec::from_iter(all.filter(|token| !matches!(token, Token::Whitespace(_))));
-    let is = |token: &Token, word: &str| matches!(token, Token::Word(it) if it.value.eq_ignore_ascii_case(word));
-    let has_star = tokens.windows(2).any(|it| it[0] == Token::Mul && (it[1] == Token::Comma || is(&it[1], "from")));
-    let taken = |at: usize| {
-        let [function, Token::LParen, Token::SingleQuotedString(capture), rest @ ..] = &tokens[at..] else {
-            return None;
-        };
-        let after = rest.iter().skip_while(|token| **token != Token::RParen).filter(|token| !is(token, "as"));
-        let has_list = || after.clone().nth(2) == Some(&Token::LParen);
-        (is(function, "what_if") && (has_star || has_list())).then(|| capture.clone())
-    };
-    (0..tokens.len()).filter_map(taken).collect()
-}
-
 /// Turns `FROM (WHAT IF … SWEEP …)` and the like, which `sqlparser` cannot read, into `FROM answer('WHAT IF …')`.
 fn quote_questions(tokens: &mut Vec<TokenWithSpan>, text: &str) {
     if !(1..tokens.len()).any(|open| starts_question(&tokens[open - 1..])) {
@@ -298,7 +281,7 @@ fn starts_question(tokens: &[TokenWithSpan]) -> bool {
 }
 
 /// The place of the parenthesis that closes the one which the tokens begin with.
-fn closing_parenthesis(tokens: &[TokenWithSpan]) -> Option<usize> {
+pub(super) fn closing_parenthesis(tokens: &[TokenWithSpan]) -> Option<usize> {
     let mut depth = 0;
     tokens.iter().position(|token| {
         depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);

@@ -1,6 +1,6 @@
 //! Views over a `COMPARE` without `BY`. Format 1's programs gave three columns for a key that is a number, and later ones give one.
 //!
-//! A view that hands all those columns on is found out when it is read, by its own. One that picks some by their places is not.
+//! A view that hands all those columns on is found out later, by its own (`calls`). One that picks some by their places is not.
 
 use exact::{Code, Error, Result};
 use language::tokens::{has_star, is_word, raw_tokens};
@@ -15,17 +15,18 @@ pub(super) fn refuse_by_place(entry: &mut Entry, _: &Old) -> Result<()> {
         && view.refusal.is_none()
         && picks_by_place(tables::View::as_written(&view.query))
     {
-        let message = format!(
-            "an earlier version made view \"{}\", and did not record the columns of its COMPARE",
-            entry.table.name
-        );
-        let hint = "See that its query, which pg_views has, still takes the right ones. Then make it again.";
-        view.refusal = Some(Error::new(Code::new(b"55000"), message).with_hint(hint));
+        view.refusal = Some(refusal(&entry.table.name));
     }
     Ok(())
 }
 
-fn picks_by_place(query: &str) -> bool {
+pub(crate) fn refusal(view: &str) -> Error {
+    let message = format!("an earlier version made view \"{view}\", and did not record the columns of its question");
+    let hint = "See that its query, which pg_views has, still takes the right ones. Then make it again.";
+    Error::new(Code::new(b"55000"), message).with_hint(hint)
+}
+
+pub(crate) fn picks_by_place(query: &str) -> bool {
     let mut tokens = raw_tokens(&query.to_ascii_lowercase()).unwrap_or_default();
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let starts_a_query =

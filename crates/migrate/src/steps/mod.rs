@@ -4,7 +4,7 @@
 //! same result: a step draws no random number, and reads no clock.
 
 mod by_position;
-mod comparisons;
+pub(crate) mod comparisons;
 mod flaws;
 mod review;
 mod spelling;

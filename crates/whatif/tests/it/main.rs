@@ -48,6 +48,7 @@ mod provisioning;
 mod pruning;
 mod questions;
 mod random_questions;
+mod random_views;
 mod raw;
 mod refresh;
 mod relaxed_sql;

@@ -176,14 +176,16 @@ class LaterColumns(lake.LakeTest):
         table = Iceberg(FOLDER, pa.table({"note": [1], "fee": [10], "rate": [3]}))
         self.attach("t", table)
         self.run_sql("CREATE VIEW fees (fee, plans) AS SELECT fee, count(*) FROM t GROUP BY 1")
-        needing = ["TABLE t", "SELECT b FROM t AS u (a, b)", "SELECT (SELECT note FROM t) FROM (SELECT 5 AS note) o"]
+        needing = ["TABLE t", "SELECT a FROM t AS u (a, b)", "SELECT (SELECT note FROM t) FROM (SELECT 5 AS note) o"]
         needing.append("SELECT fee FROM t NATURAL JOIN (SELECT 5 AS note) o")
-        needing.append("SELECT b FROM (t CROSS JOIN (SELECT 1) o) AS j (a, b)")
+        needing.append("SELECT a + 1 FROM (t CROSS JOIN (SELECT 1) o) AS j (a, b)")
+        self.run_sql("CREATE VIEW by_place AS SELECT u.b, j.c FROM t AS u (a, b), (t CROSS JOIN (SELECT) o) AS j (a, b, c)")
         for number, query in enumerate(needing):
             self.run_sql(f"CREATE VIEW v{number} AS {query}")
         table.table.update_schema().delete_column("note").commit()
         self.run_sql("ALTER TABLE t REFRESH COLUMNS")
         self.assertEqual(self.rows("TABLE fees"), [(10, 1)])
+        self.assertEqual(self.rows("TABLE by_place"), [(10, 3)])
         for number in range(len(needing)):
             self.assert_fails(f"TABLE v{number}", "42703", "note")
 

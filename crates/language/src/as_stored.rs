@@ -1,0 +1,144 @@
+//! An item of `FROM` with the columns that it had when a view or a named scenario was stored.
+//!
+//! A capture can be replaced, a `COMPARE` can find other keys, and a lake can lose a column. So the stored text is written out with
+//! the old columns beside the item:
+//!
+//! ```text
+//! what_if('sums') w (a, b)
+//! (SELECT "as stored"('view', 'v', '', 'revenue', 'bigint', 'cost', 'bigint') FROM what_if('sums') AS "as stored") w (a, b)
+//! ```
+//!
+//! The binder finds each by its name, and shows just those, in that order. So a `*`, a list, an `ORDER BY 2` and a `NATURAL JOIN` mean
+//! what they meant, and nobody has to look for them. A column that is gone is an error only if the finished plan depends on it.
+
+use std::ops::Range;
+
+use exact::{Code, Error, Result, Type};
+use sqlparser::ast::{self, TableFactor};
+use sqlparser::tokenizer::Token;
+
+use crate::tokens::{raw_tokens, start};
+use crate::{Kind, Mention, Rewritten, parse, quote, quote_relation, string_literal};
+
+const FUNCTION: &str = "as stored";
+const END: &str = " AS \"as stored\")";
+
+/// A question in parentheses, or a call of `what_if` or its kin, in a text.
+pub struct CallSite {
+    /// An item of `FROM` that has its columns, and needs as little else as can be.
+    pub sample: String,
+    pub(crate) span: Range<u32>,
+}
+
+impl CallSite {
+    /// Those of a statement and of its questions in parentheses, in the order written.
+    pub fn all_within(statement: &str) -> Result<Vec<CallSite>> {
+        let mut all = parse::call_sites(statement)?;
+        for (skipped, question) in parse::questions(statement)? {
+            let moved = |site: CallSite| CallSite { span: site.span.start + skipped..site.span.end + skipped, ..site };
+            all.extend(CallSite::all_within(&question)?.into_iter().map(moved));
+        }
+        all.sort_by_key(|site| site.span.start);
+        Ok(all)
+    }
+}
+
+/// The columns that a stored text knows an item by.
+pub struct AsStored {
+    /// A view or a scenario, and its name.
+    pub holder: (Kind, String),
+    /// The item's name, unless it is a question.
+    pub relation: Option<String>,
+    /// With their types, where those are known.
+    pub columns: Vec<(String, Option<Type>)>,
+}
+
+impl AsStored {
+    /// A subquery that has these columns of the item.
+    pub fn around(&self, item: &str) -> String {
+        format!("{}{item}{END}", self.start())
+    }
+
+    fn start(&self) -> String {
+        let kind = self.holder.0.to_string();
+        let columns = self.columns.iter().flat_map(|(name, ty)| [name.as_str(), ty.map_or("", Type::name)]);
+        let texts = [&kind, &self.holder.1, self.relation.as_deref().unwrap_or_default()].into_iter().chain(columns);
+        format!("(SELECT {}({}) FROM ", quote(FUNCTION), Vec::from_iter(texts.map(string_literal)).join(", "))
+    }
+
+    /// A text as it was before [`AsStored::around`] was applied to any of its items.
+    pub fn plainly_in(text: &str) -> String {
+        let mut tokens = if text.contains(END) { raw_tokens(text).unwrap_or_default() } else { vec![] };
+        tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+        let end = |at: usize| Some(tokens.get(at)?.span.end.column as u32);
+        let added = |at: usize| match (&tokens[at].token, &tokens.get(at + 1)?.token) {
+            (Token::Word(word), Token::LParen) if word.value == FUNCTION => {
+                let from = at + tokens[at..].iter().position(|it| it.token == Token::RParen)? + 1;
+                Some(start(tokens[at - 2].span)..start(tokens.get(from + 1)?.span))
+            }
+            (Token::Word(word), Token::RParen) if word.value == FUNCTION => Some(end(at - 2)?..end(at + 1)?),
+            _ => None,
+        };
+        let mut spans = Vec::from_iter((2..tokens.len()).filter_map(added));
+        spans.dedup_by(|next, before| next.start < before.end);
+        Rewritten::of_spans(text, spans.into_iter().map(|span| (span, String::new())).collect()).text
+    }
+
+    /// What [`AsStored::around`] was given, if it has made this subquery.
+    pub(crate) fn of(query: &ast::Query) -> Option<(AsStored, &TableFactor)> {
+        let select = query.body.as_select()?;
+        let ([ast::SelectItem::UnnamedExpr(ast::Expr::Function(call))], [item]) =
+            (&select.projection[..], &select.from[..])
+        else {
+            return None;
+        };
+        let ast::FunctionArguments::List(list) = &call.args else { return None };
+        call.name.0[0].as_ident().filter(|name| name.value == FUNCTION && item.joins.is_empty())?;
+        let text = |argument: &ast::FunctionArg| match argument {
+            ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(ast::Expr::Value(it))) => {
+                it.value.clone().into_string()
+            }
+            _ => None,
+        };
+        let texts: Vec<_> = list.args.iter().map(text).collect::<Option<_>>()?;
+        let [kind, name, relation, columns @ ..] = &texts[..] else { return None };
+        let stored = AsStored {
+            holder: ([Kind::View, Kind::Scenario].into_iter().find(|it| it.to_string() == *kind)?, name.clone()),
+            relation: Some(relation.clone()).filter(|name| !name.is_empty()),
+            columns: columns.chunks_exact(2).map(|pair| (pair[0].clone(), parse::type_named(&pair[1]))).collect(),
+        };
+        Some((stored, &item.relation))
+    }
+
+    /// For whoever needs this column, which the item has no longer.
+    pub(crate) fn lost(&self, column: &str) -> Error {
+        let (kind, name) = &self.holder;
+        let (code, of) = match &self.relation {
+            Some(relation) => (Code::UNKNOWN_COLUMN, format!("\"{relation}\"")),
+            None => (Code::new(b"55000"), "a question".to_owned()),
+        };
+        let remedy = match kind {
+            Kind::Scenario => format!("REFRESH SCENARIO {} takes the columns of today.", quote_relation(name)),
+            _ => "See that its query, which pg_views has, takes the right columns of today. Then make it again.".into(),
+        };
+        let keys = if self.relation.is_none() { " BY (…) fixes the keys of a COMPARE." } else { "" };
+        Error::new(code, format!("{kind} \"{name}\" reads column \"{column}\" of {of}, which has it no longer"))
+            .with_hint(remedy + keys)
+    }
+}
+
+impl Rewritten {
+    /// As [`Rewritten::new`], and with these calls as they were stored.
+    pub fn with_calls(
+        original: &str,
+        replacements: Vec<(Mention, String)>,
+        calls: Vec<(CallSite, AsStored)>,
+    ) -> Rewritten {
+        let mut parts = Vec::from_iter(replacements.into_iter().map(|(it, text)| (it.position()..it.end(), text)));
+        for (CallSite { span, .. }, stored) in calls {
+            parts.extend([(span.start..span.start, stored.start()), (span.end..span.end, END.to_owned())]);
+        }
+        parts.sort_by_key(|(span, _)| (span.start, span.end));
+        Rewritten::of_spans(original, parts)
+    }
+}

@@ -1,0 +1,51 @@
+//! Where a statement has questions in parentheses, and calls of `what_if` and its kin.
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use exact::{Error, Result};
+use sqlparser::ast::{TableFactor, Visitor};
+use sqlparser::tokenizer::Token;
+
+use super::quoted::{self, Text};
+use super::tokens::{Positions, closing_parenthesis, tokenize};
+use super::with_reader;
+use crate::syntax::{answer_name, start};
+use crate::{CallSite, Name, string_literal};
+
+/// Each by the name that spells it out.
+#[derive(Default)]
+pub(super) struct Calls(Vec<Name>);
+
+impl Visitor for Calls {
+    type Break = Infallible;
+
+    fn pre_visit_table_factor(&mut self, source: &TableFactor) -> ControlFlow<Infallible> {
+        self.0.extend(answer_name(source).and_then(Result::ok));
+        ControlFlow::Continue(())
+    }
+}
+
+/// The outermost ones.
+pub(crate) fn call_sites(statement: &str) -> Result<Vec<CallSite>> {
+    let mut calls = with_reader(statement, |reader| {
+        reader.calls = Some(Calls::default());
+        reader.command()?;
+        Ok(reader.calls.take().unwrap_or_default().0)
+    })?;
+    calls.sort_by_key(|name| name.position);
+    calls.dedup_by_key(|name| name.position);
+    let (tokens, positions) = (tokenize(statement)?, Positions::of(statement));
+    let site = |Name { text, position }| {
+        let first = tokens.iter().position(|token| start(token.span) == position)?;
+        let call = &tokens[first + tokens[first..].iter().position(|it| it.token == Token::LParen)?..];
+        let span = position..call[closing_parenthesis(call)?].span.end.column as u32;
+        let function = text.split_once('(')?.0;
+        let sample = match (function, quoted::arguments(&text).ok()?.first()) {
+            ("what_if", Some(Text::Literal(capture))) => format!("what_if({})", string_literal(capture)),
+            _ => positions.slice(span.start, span.end).to_owned(),
+        };
+        Some(CallSite { sample, span })
+    };
+    calls.into_iter().map(|call| site(call).ok_or_else(|| Error::internal("a call has no end"))).collect()
+}
