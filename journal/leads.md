@@ -8,9 +8,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - In [26 questions about a few customers](fuzzing.md) we answered where PostgreSQL failed. Nobody has looked whose row fails.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
 - A scenario's outer join can insert NULL into a `NOT NULL` column that is newer than its capture.
-- `INFER` merges the folders `t`, `true` and `True`, and loads a `real` 0.1 beside a file of doubles as 0.10000000149.
-- `CREATE OR REPLACE CAPTURE c CLONE c` may undo an `ALTER … ALLOW` that overlaps it.
-- An administrator's replacement takes back a capture that was given to an analyst while it ran. A serial order allows that.
 
 ## Could hang or starve
 

@@ -6,7 +6,7 @@
 //! | Part | Changed by | If another has changed it meanwhile |
 //! |---|---|---|
 //! | content | `CREATE OR REPLACE` | it is replaced all the same, unless that would take it back to older rows |
-//! | content | `REFRESH`, `ALTER … ALLOW`, `ACCEPT` | `40001`, and the session runs it again |
+//! | content | `REFRESH`, `ALTER … ALLOW`, `ACCEPT`, a clone of itself | `40001`, and the session runs it again |
 //! | schedule | `REFRESH EVERY`, `MANUALLY` | the later holds |
 //! | owner, grants and comments | transactions (`tables::commit`) | `40001` |
 //!
@@ -109,6 +109,12 @@ impl Intent {
         let (owner, annotations) = match self {
             Intent::Create { or_replace, annotations, from, old } => {
                 check_may_create(call, from, *or_replace, current)?;
+                // A clone of itself has worked from the content that it replaces.
+                if let (Making::Clone { source }, Some(old)) = (from, old)
+                    && source.id == old.id
+                {
+                    still(old, current)?;
+                }
                 if let Some(current) = current.filter(|current| has_passed(current, old.as_deref(), tables)) {
                     return Err(overtaken(current, "made from later rows"));
                 }

@@ -32,6 +32,10 @@ pub async fn clone(call: &Call, scope: &Scope, clone: &CloneCapture) -> Result<(
     // It keeps the terms on the disks when its source moves on.
     let terms = source.entry.relations.iter().filter(|relation| relation.format == Format::Terms);
     let bytes = Relation::bytes_of(terms);
+    if let Some(budget_bytes) = call.settings.capture_budget().filter(|budget_bytes| bytes > *budget_bytes) {
+        let message = format!("the terms take {bytes} bytes, and capture_budget is {budget_bytes}");
+        return Err(Error::new(Code::OVER_BUDGET, message).with_hint("A clone keeps them when its source moves on."));
+    }
     Box::pin(share::check(call, name, bytes)).await?;
 
     let renamed = |definition: &str| {

@@ -136,6 +136,7 @@ async fn a_replacement_keeps_what_others_did_while_it_ran() {
 async fn a_clone_keeps_what_others_did_while_it_was_made() {
     let brings_later_rows = |other: &str| other.starts_with("REFRESH") || other.contains("100 * a");
     check_pairs(SET_UP, CLONE, &writes(false).map(|(other, _)| (other, brings_later_rows(other)))).await;
+    check_pairs(SET_UP, "CREATE OR REPLACE CAPTURE s.c CLONE s.c", &writes(true)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -400,6 +400,8 @@ fn a_user_cannot_raise_her_quotas() {
     ada.execute("SET statement_timeout = '50s'").unwrap();
     let capture = "CREATE CAPTURE own AS SELECT count(*) FROM calls ALLOW (DELETE FROM calls)";
     assert_eq!(refusal(&mut ada, capture), "WI003");
+    administrator.execute(&format!("{}; GRANT SELECT ON theirs TO ada", capture.replace("own", "theirs"))).unwrap();
+    assert_eq!(refusal(&mut ada, "CREATE CAPTURE own CLONE theirs"), "WI003");
     administrator.execute("ALTER USER ada RESET capture_budget").unwrap();
     ada.execute(capture).unwrap();
     administrator.execute("ALTER USER ada SET statement_timeout = 200").unwrap();
