@@ -19,6 +19,7 @@ use cluster::{Change, Cluster, Decision, Draft, Error, Names, Result, Snapshot, 
 use futures::{FutureExt, StreamExt, stream};
 use tables::{Entry, Kind, Note, decode, encode, to_cluster};
 
+use crate::identities::Others;
 use crate::{Describer, calls, steps, stop_here, v1, v2};
 
 const KEPT: &str = "whatif.format1.";
@@ -94,7 +95,13 @@ async fn from_format_1(cluster: &Cluster) -> Result<()> {
     if !due.is_empty() {
         tracing::info!(entries = due.len(), "migrating");
         let are_all = new.keys().all(|name| bodies.contains_key(name));
-        let converting = tokio::task::spawn_blocking(move || steps::convert_all(&bodies, &writes, are_all));
+        let earlier = new.iter().filter(|(name, _)| !bodies.contains_key(*name) && !tables::is_pin(name));
+        let lost = names.starting_with("").filter(|name| !old.contains_key(*name) && !new.contains_key(*name));
+        let others = Others {
+            converted: earlier.filter_map(|(_, it)| Some(Entry::clone(&*Entry::of(it).ok()?))).collect(),
+            lost: lost.map(str::to_owned).collect(),
+        };
+        let converting = tokio::task::spawn_blocking(move || steps::convert_all(&bodies, &writes, are_all, &others));
         let bodies = converting.await.map_err(|error| Error::Invalid(error.to_string()))?;
         // Names of one manifest share the new one if one commit has them. The longest may have no room for a second name.
         due.sort_by_key(|(name, old)| (name.len() > u8::MAX.into(), old.id()));

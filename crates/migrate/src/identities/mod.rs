@@ -5,6 +5,7 @@
 //! resumed gives the same.
 
 mod doubts;
+mod late;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +13,7 @@ use exact::Result;
 use language::{Kind, Mention, identifiers, quote_relation, quote_with_schema};
 use tables::{Binding, Id, NamedScenario, PinnedTable};
 
+pub(crate) use self::late::Others;
 use crate::steps::contained;
 use crate::v1::{self, Old};
 
@@ -20,6 +22,7 @@ type Columns = Vec<(String, Id)>;
 /// What is known of all entries together.
 pub(crate) struct Identities<'a> {
     old: &'a Old,
+    others: &'a Others,
     /// Those that have not been dropped.
     tables: BTreeMap<Id, (&'a v1::Entry, &'a v1::Version)>,
     /// Each capture's tables.
@@ -30,8 +33,9 @@ pub(crate) struct Identities<'a> {
 
 impl<'a> Identities<'a> {
     /// An entry that fails here is left out. It fails again when it is converted, and is reported then.
-    pub fn of(old: &'a Old) -> Identities<'a> {
-        let mut all = Identities { old, tables: BTreeMap::new(), captured: BTreeMap::new(), left_behind: vec![] };
+    pub fn of(old: &'a Old, others: &'a Others) -> Identities<'a> {
+        let mut all =
+            Identities { old, others, tables: BTreeMap::new(), captured: BTreeMap::new(), left_behind: vec![] };
         for (_, entry) in old.iter().filter(|(name, _)| !v1::is_pin(name)) {
             if let v1::Body::Table(version) = &entry.body {
                 all.tables.insert(id_of(entry), (entry, version));
@@ -49,8 +53,8 @@ impl<'a> Identities<'a> {
         all
     }
 
-    /// The columns that a table had under these names in the version of this number.
-    pub fn columns_then(&self, table: Id, number: u64, then: &language::Table) -> Columns {
+    /// As [`Identities::columns_then`], if nothing has been migrated yet.
+    fn columns_by_history(&self, table: Id, number: u64, names: &[&str]) -> Columns {
         let id = |place: usize, name: &str| match self.tables.get(&table) {
             // Version 0.2 has noted no renames, and places tell as much for as long as they hold.
             Some((now, version)) if version.restructured_in <= number => {
@@ -60,7 +64,7 @@ impl<'a> Identities<'a> {
             None => column_id(table, name),
         };
         let mut columns =
-            Vec::from_iter(then.columns.iter().enumerate().map(|(place, it)| (it.name.clone(), id(place, &it.name))));
+            Vec::from_iter(names.iter().enumerate().map(|(place, name)| ((*name).to_owned(), id(place, name))));
         // Columns keep their order, so one that now comes after a later one was dropped and added again.
         let now = self.tables.get(&table).map_or(vec![], |(now, _)| columns_of(now));
         let mut next = now.len();
@@ -169,7 +173,9 @@ impl<'a> Identities<'a> {
             let mut binding =
                 Binding::new(name, id, columns.iter().map(|it| (it.0.as_str(), it.1)), &text, &mentions, &|_, _| false);
             let inserted = changes().map(|mention| mention.columns_taken).max().unwrap_or(0);
-            if self.is_in_doubt(holder, recorded, &binding, inserted) {
+            // Only that table's record tells which columns had the text's names.
+            let is_lost = self.others.lost.contains(name) && !self.tables.contains_key(&id);
+            if is_lost || self.is_in_doubt(holder, recorded, &binding, inserted) {
                 binding.id = Id::UNKNOWN;
             }
             bindings.push(binding);

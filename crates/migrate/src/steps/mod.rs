@@ -20,7 +20,7 @@ use futures::FutureExt;
 use tables::{UNREADABLE, Unconverted, encode};
 
 use crate::convert;
-use crate::identities::Identities;
+use crate::identities::{Identities, Others};
 use crate::v1::{self, Body, Entry, Old, View};
 
 /// Mends or marks one entry. It sees all entries as the step before it left them.
@@ -36,6 +36,7 @@ pub(crate) fn convert_all(
     bodies: &BTreeMap<String, Bytes>,
     writes: &BTreeMap<String, WriteId>,
     are_all: bool,
+    others: &Others,
 ) -> BTreeMap<String, Bytes> {
     let (mut old, mut failures) = (Old::new(), BTreeMap::new());
     for (name, body) in bodies {
@@ -56,7 +57,7 @@ pub(crate) fn convert_all(
             }
         }
     }
-    let identities = Identities::of(&old);
+    let identities = Identities::of(&old, others);
     let new_body = |(name, body): (&String, &Bytes)| {
         let entry = failures.remove(name).map_or_else(|| contained(|| convert::entry(&old[name], &identities)), Err);
         (name.clone(), entry.map_or_else(|cause| unconverted(name, body, &cause), |entry| encode(&entry)))
@@ -110,27 +111,28 @@ mod tests {
 
     #[test]
     fn what_cannot_be_converted_is_kept_and_stops_nothing() {
-        let new = convert_all(&bodies(), &BTreeMap::new(), true);
+        let new = convert_all(&bodies(), &BTreeMap::new(), true, &Others::default());
         let kept: Unconverted = decode(&new["odd"]).unwrap();
         assert_eq!(kept.original, bodies()["odd"]);
         assert!(kept.refusal.message.contains("Unheard"));
         assert_eq!(decode::<tables::Entry>(&new["spring"]).unwrap().owner.name, "ada");
         assert_eq!(
             new,
-            convert_all(&bodies(), &BTreeMap::new(), true),
+            convert_all(&bodies(), &BTreeMap::new(), true, &Others::default()),
             "a resumed migration would go on with other entries"
         );
     }
 
     #[test]
     fn what_only_administrators_could_change_stays_theirs() {
-        let schema: tables::Entry = decode(&convert_all(&bodies(), &BTreeMap::new(), true)["sales"]).unwrap();
+        let schema: tables::Entry =
+            decode(&convert_all(&bodies(), &BTreeMap::new(), true, &Others::default())["sales"]).unwrap();
         assert_eq!(schema.owner.name, tables::ADMINISTRATOR);
     }
 
     #[test]
     fn a_text_is_not_bound_without_the_other_entries() {
-        let new = convert_all(&bodies(), &BTreeMap::new(), false);
+        let new = convert_all(&bodies(), &BTreeMap::new(), false, &Others::default());
         assert!(decode::<Unconverted>(&new["spring"]).unwrap().refusal.message.ends_with("SET $a = 1"));
         assert!(decode::<tables::Entry>(&new["sales"]).is_ok());
     }

@@ -108,6 +108,40 @@ fn what_an_earlier_version_stored_is_answered_rightly_or_refused() -> Result<()>
     Ok(())
 }
 
+/// First the table's manifest is missing during the migration, and then the capture's.
+#[test]
+fn a_manifest_that_is_put_back_agrees_with_the_others_on_the_columns() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    for own_word in ["old_price", "of_prices"] {
+        service.wipe(0)?;
+        fs::create_dir(service.data(0))?;
+        tar("--extract", &archive(1).with_file_name("swapped-columns.tar.gz"), service.data(0))?;
+        let found =
+            std::process::Command::new("grep").args(["-rl", own_word]).arg(service.data(0).join("store")).output()?;
+        let mut missing = vec![];
+        for path in String::from_utf8(found.stdout)?.lines().map(std::path::PathBuf::from) {
+            missing.push((fs::read(&path)?, path.clone()));
+            fs::remove_file(path)?;
+        }
+        service.restart(0)?;
+        let unreadable = "SELECT count(*) FROM whatif.unreadable";
+        assert_eq!(service.connect(0)?.execute(unreadable)?.scalar(), Some("1"));
+        service.kill(0)?;
+        for (bytes, path) in missing {
+            fs::create_dir_all(path.parent().expect("it is in the store"))?;
+            fs::write(path, bytes)?;
+        }
+        service.restart(0)?;
+        let mut client = service.connect(0)?;
+        crate::cluster::eventually("it is migrated", || {
+            client.execute(unreadable).is_ok_and(|it| it.scalar() == Some("0"))
+        });
+        let answer = client.execute("WHAT IF (UPDATE plans SET price = 0) SELECT of_prices + sum FROM sums")?;
+        assert_eq!(answer.scalar(), Some("100"), "{own_word}");
+    }
+    Ok(())
+}
+
 /// Version 0.2.1 made the capture, with a gate by outer rows where this one has none, and dropped its tables. Its query is
 /// `SELECT id FROM orders WHERE NOT EXISTS (SELECT FROM parts WHERE z = 0) AND EXISTS (SELECT FROM parts WHERE 10 / z > 1)`.
 #[test]
