@@ -26,6 +26,7 @@ Another reader (a model too) read these, and did not run them. **None lets a wro
 
 | Check | What changed | Verdict |
 |---|---|---|
+| `drop_column_cascades.slt` | `CASCADE` must drop just the views that need the column, where it had to get `2BP01`. | Stricter. |
 | `view_over_a_replaced_capture.slt`, and the lakes' `test_a_view_goes_on_without_a_column_that_it_does_not_read` | Five statements that go by place must give their old rows, where they had to be refused. | Stricter. Those that need a lost column must still be refused. |
 | `protocol`: the catalog's engine | Four `0A000` and four `53200` became answers, and two errors have PostgreSQL's codes. | Stricter. The first four are held to PostgreSQL in `pg_catalog.sql`, and five new cases keep the bound on memory. Three of the answers are checked only by their number of rows. |
 | `describe.out`, `with_psycopg.py` | A size, storage `main`, an integer's scale, and a capture's column under a scenario. | Stricter. The size is the node's own, and must only not be 0. |

@@ -1,6 +1,6 @@
 # dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the operator's tools, and clients and connectors
 
@@ -8,11 +8,9 @@ Found by: a tester (a model) of the operator's tools, and clients and connectors
 
 **Cause.** Nothing records which columns a view reads.
 
-**Fix.** In part: `CASCADE` is taken, and gets `2BP01` if the table has a view.
-To tell a view's columns from its text was tried, and undone. It dropped views that had the column's name only as a type or a function, and let a list of names on a join slide to a hidden column. The binder has to tell them.
+**Fix.** `CASCADE` binds each view over the table as that is to be, and drops those that then [need a lost column](../columns-as-stored.md). The others keep their places for it. A view that cannot be bound for another reason gets `2BP01`.
+To tell a view's columns from its text was tried first, and undone. It dropped views that had the column's name only as a type or a function, and let a list of names on a join slide.
 
-**Way round.** Drop the views first. dbt makes them again.
-
-**Test.** `bugs/open/refused/dbt_cannot_widen_a_varchar.py`.
+**Test.** `golden/drop_column_cascades.slt`.
 
 **Cost.** None.

@@ -55,6 +55,7 @@ pub enum Alteration {
     DropColumn {
         column: Name,
         if_exists: bool,
+        cascade: bool,
     },
     RenameColumn {
         column: Name,

@@ -5,12 +5,14 @@
 
 use algebra::Distribution;
 use exact::{Code, Column, Error, Expr, Function, Result};
-use language::{AlterTable, Alteration, Name, Table, TableColumn, Written};
+use language::{AlterTable, Alteration, DropNames, Name, Statement, Table, TableColumn, Written, quote_with_schema};
 use load::Loader;
 use statement::Call;
 use tables::{Entry, Kind, unknown};
 
 use crate::definition;
+use crate::dispatch::describe;
+use crate::names::Resolver;
 use crate::outcome::Outcome;
 
 /// In the order in which they are made.
@@ -40,7 +42,7 @@ impl Pass {
     }
 }
 
-pub(crate) async fn alter(call: &Call, loader: &Loader, alter: &AlterTable) -> Result<Outcome> {
+pub(crate) async fn alter(call: &Call, loader: &Loader, resolver: Resolver<'_>, alter: &AlterTable) -> Result<Outcome> {
     match call.transaction.find(&alter.name.text).await? {
         None if alter.if_exists => call.notice(format!("table \"{}\" does not exist, skipping", alter.name.text)),
         None => return Err(unknown(Kind::Table, &alter.name)),
@@ -48,7 +50,7 @@ pub(crate) async fn alter(call: &Call, loader: &Loader, alter: &AlterTable) -> R
             let mut entry = Entry::clone(&found.entry);
             // PostgreSQL renames a column only in a statement of its own, so what follows is as one more statement.
             for together in alter.alterations.split_inclusive(|it| matches!(it, Alteration::RenameColumn { .. })) {
-                entry = apply_together(call, loader, entry, together).await?;
+                entry = apply_together(call, loader, resolver, entry, together).await?;
             }
             call.transaction.put(entry, vec![]);
         }
@@ -56,7 +58,13 @@ pub(crate) async fn alter(call: &Call, loader: &Loader, alter: &AlterTable) -> R
     Ok(Outcome::Done("ALTER TABLE".into()))
 }
 
-async fn apply_together(call: &Call, loader: &Loader, old: Entry, alterations: &[Alteration]) -> Result<Entry> {
+async fn apply_together(
+    call: &Call,
+    loader: &Loader,
+    resolver: Resolver<'_>,
+    old: Entry,
+    alterations: &[Alteration],
+) -> Result<Entry> {
     if old.kind() != Kind::View || !matches!(alterations, [Alteration::Rename(_)]) {
         old.expect(Kind::Table)?;
     }
@@ -72,7 +80,7 @@ async fn apply_together(call: &Call, loader: &Loader, old: Entry, alterations: &
     for (_, alteration) in reshaping {
         shape.apply(call, alteration)?;
     }
-    let mut entry = shape.into_entry(call, loader).await?;
+    let mut entry = shape.into_entry(call, loader, resolver).await?;
     for (_, alteration) in rest {
         entry = apply(call, entry, alteration).await?;
     }
@@ -89,26 +97,29 @@ struct Shape<'a> {
     dropped: Vec<usize>,
     /// The same of those that get another type, or other values.
     retyped: Vec<usize>,
+    /// And of those that take their views along.
+    cascading: Vec<usize>,
 }
 
 impl Shape<'_> {
     fn of(old: &Entry) -> Shape<'_> {
         let values = (0..old.table.columns.len()).map(|position| old.table.column(position).into()).collect();
-        Shape { old, table: old.table.clone(), values, dropped: vec![], retyped: vec![] }
+        Shape { old, table: old.table.clone(), values, dropped: vec![], retyped: vec![], cascading: vec![] }
     }
 
     fn apply(&mut self, call: &Call, alteration: &Alteration) -> Result<()> {
         match alteration {
             Alteration::SetDefault { column, .. } => column_mut(&mut self.table, column)?.set_default(None)?,
             Alteration::SetNotNull { column, .. } => column_mut(&mut self.table, column)?.not_null = false,
-            Alteration::DropColumn { column, if_exists: true } if !has(&self.table, &column.text) => {
+            Alteration::DropColumn { column, if_exists: true, .. } if !has(&self.table, &column.text) => {
                 call.notice(format!("column \"{}\" does not exist, skipping", column.text));
             }
-            Alteration::DropColumn { column, .. } => {
+            Alteration::DropColumn { column, cascade, .. } => {
                 let position = self.table.position(column)?;
                 self.table.columns.remove(position);
                 self.values.remove(position);
                 self.dropped.push(self.old.table.position(column)?);
+                self.cascading.extend(self.dropped.last().filter(|_| *cascade));
             }
             Alteration::SetType { column, to, using } => self.retype(column, to, using.as_ref())?,
             Alteration::AddColumn { column, if_not_exists } if has(&self.table, &column.name) => {
@@ -151,13 +162,16 @@ impl Shape<'_> {
     }
 
     /// Rewrites the table if it has to.
-    async fn into_entry(self, call: &Call, loader: &Loader) -> Result<Entry> {
-        let Shape { old, table, values, dropped, retyped } = self;
+    async fn into_entry(self, call: &Call, loader: &Loader, resolver: Resolver<'_>) -> Result<Entry> {
+        let Shape { old, table, values, dropped, retyped, cascading } = self;
         if dropped.is_empty() && retyped.is_empty() {
             return Ok(if table == old.table { old.clone() } else { old.altered(table) });
         }
         for position in dropped.iter().chain(&retyped) {
-            check_unused(call, old, *position).await?;
+            match cascading.contains(position) {
+                true => check_is_no_partition_key(old, *position)?,
+                false => check_unused(call, old, *position).await?,
+            }
         }
         if table.columns.is_empty() {
             return Err(Error::unsupported("a table without columns"));
@@ -177,8 +191,38 @@ impl Shape<'_> {
                 Distribution::Sharded { key: key.filter(|key| !table.columns[*key].ty.is_float()), split: vec![] }
             }
         };
-        load::refill(call, loader, old, &old.restructured(table, &dropped, distribution, partition_by), values).await
+        let new = old.restructured(table, &dropped, distribution, partition_by);
+        if !cascading.is_empty() {
+            Box::pin(drop_broken_views(call, resolver, &new)).await?;
+        }
+        load::refill(call, loader, old, &new, values).await
     }
+}
+
+/// Drops the views that need a column which the `new` table lacks. The binder tells which, and one that it cannot judge is an error.
+async fn drop_broken_views(call: &Call, resolver: Resolver<'_>, new: &Entry) -> Result<()> {
+    let (before, after) = (call.transaction.frozen().await?, call.transaction.frozen().await?);
+    after.put(new.clone(), vec![]);
+    let mut names = vec![];
+    for view in call.transaction.views_over(new.id).await? {
+        let name = &view.table.name;
+        let statement = Statement::parse(&format!("SELECT * FROM {}", quote_with_schema(name)))?;
+        let bound = |transaction| describe(Resolver { transaction, scenario: None, ..resolver }, &statement, 0);
+        match bound(&after).await {
+            Ok(_) => {}
+            Err(error) if error.code == Code::UNKNOWN_COLUMN && bound(&before).await.is_ok() => {
+                call.notice(format!("drop cascades to view {name}"));
+                names.push(Name { text: name.clone(), position: 1 });
+            }
+            Err(_) => return Err(may_depend(name, "a column that is to be dropped")),
+        }
+    }
+    crate::drop::drop(call, &DropNames { kind: Kind::View, names, if_exists: false, cascade: true }).await.map(drop)
+}
+
+fn may_depend(view: &str, on: &str) -> Error {
+    Error::new(Code::new(b"2BP01"), format!("view {view} may depend on {on}"))
+        .with_hint("Drop the view, and create it again afterwards.")
 }
 
 /// Fails if a view or the partition key needs the column to stay as it is.
@@ -187,12 +231,14 @@ pub(crate) async fn check_unused(call: &Call, entry: &Entry, position: usize) ->
     for view in call.transaction.views_over(entry.id).await? {
         let mut inputs = view.view().into_iter().flat_map(|view| &view.inputs);
         if inputs.any(|input| input.columns.iter().any(|column| column.id == id)) {
-            let message = format!("view {} may depend on column \"{column}\"", view.table.name);
-            return Err(
-                Error::new(Code::new(b"2BP01"), message).with_hint("Drop the view, and create it again afterwards.")
-            );
+            return Err(may_depend(&view.table.name, &format!("column \"{column}\"")));
         }
     }
+    check_is_no_partition_key(entry, position)
+}
+
+fn check_is_no_partition_key(entry: &Entry, position: usize) -> Result<()> {
+    let column = &entry.table.columns[position].name;
     let partition_by = entry.version().and_then(|version| version.partition_by.as_ref());
     if partition_by.into_iter().flat_map(Expr::columns).any(|read| read.id as usize == position) {
         return Err(Error::new(Code::new(b"42P16"), format!("column \"{column}\" is part of the partition key")));

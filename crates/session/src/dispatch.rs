@@ -301,7 +301,7 @@ async fn carry_out(
         }
         Command::CreateExternalTable(create) => external::create(call, create).boxed().await,
         Command::CreateTableAs(create) => change::create_table_as(call, loader, scope, what_if, create).boxed().await,
-        Command::AlterTable(table) => alter::alter(call, loader, table).boxed().await,
+        Command::AlterTable(table) => alter::alter(call, loader, resolver, table).boxed().await,
         Command::Change(step) => change::change(call, loader, scope, what_if, step).boxed().await,
         Command::CreateView(create) => {
             let Command::CreateView(written) = &resolved.qualified.command else { unreachable!("the command stays") };

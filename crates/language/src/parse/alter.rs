@@ -48,9 +48,8 @@ impl Reader<'_> {
         let column = self.name()?;
         Ok(vec![match verb {
             "drop" => {
-                // Either way a view over the table is an error, since its text cannot tell for sure which columns it reads.
-                self.one_of(&["restrict", "cascade"]);
-                Alteration::DropColumn { column, if_exists }
+                let cascade = self.one_of(&["restrict", "cascade"]) == Some("cascade");
+                Alteration::DropColumn { column, if_exists, cascade }
             }
             "rename" => {
                 self.expect_word("to")?;
