@@ -195,7 +195,7 @@ fn order_of_union(branches: &mut [Plan], columns: &mut Vec<Column>, builder: &mu
     let mut keys = vec![SortKey::ascending(builder.column(Type::Int8))];
     keys.extend(orders.iter().flatten().map(|key| SortKey { column: builder.column(key.column.ty), ..*key }));
     let added: Vec<_> = keys.iter().map(|key| key.column).collect();
-    keys.extend(columns.iter().copied().map(SortKey::ascending));
+    keys.extend(columns.iter().filter(|it| !builder.lacking.contains_key(it)).copied().map(SortKey::ascending));
     columns.extend(added);
     keys
 }

@@ -133,7 +133,7 @@ fn a_manifest_that_is_put_back_agrees_with_the_others_on_the_columns() -> Result
         }
         service.restart(0)?;
         let mut client = service.connect(0)?;
-        crate::cluster::eventually("it is migrated", || {
+        crate::governing::eventually("it is migrated", || {
             client.execute(unreadable).is_ok_and(|it| it.scalar() == Some("0"))
         });
         let answer = client.execute("WHAT IF (UPDATE plans SET price = 0) SELECT of_prices + sum FROM sums")?;
