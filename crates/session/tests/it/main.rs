@@ -12,6 +12,7 @@ mod merges;
 mod names;
 mod node;
 mod overlaps;
+mod pairs;
 mod sessions;
 mod tables;
 mod transactions;

@@ -23,13 +23,13 @@ impl Authority for Roles {
     }
 }
 
-fn client(node: &Node) -> Client {
+pub fn client(node: &Node) -> Client {
     let mut client = node.client();
     client.session.set_authority(Arc::new(Roles));
     client
 }
 
-async fn outcome(client: &mut Client, sql: &str) -> String {
+pub async fn outcome(client: &mut Client, sql: &str) -> String {
     client.try_run(sql).await.map_or_else(|error| error.code.as_str().into(), |_| "done".into())
 }
 
@@ -41,7 +41,7 @@ thread_local! {
 
 /// Holds the `slow` statement back before its commit, until the `other` has ended. Gives both outcomes, and how often the slow
 /// one has come to a commit.
-async fn overlapped(node: &Node, mut one: Client, slow: &str, other: &str) -> ([String; 2], usize) {
+pub async fn overlapped(node: &Node, mut one: Client, slow: &str, other: &str) -> ([String; 2], usize) {
     static HOOK: Once = Once::new();
     let hook = || {
         COMMITS_BEGUN.set(COMMITS_BEGUN.get() + 1);
