@@ -11,60 +11,20 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import lab
+from file_calls import Fault
 
-# Fails the call whose number is in FAILING, among those on LAB's files since the file ARMED appeared. Removes that file then.
-SHIM = r"""
-#define _GNU_SOURCE
-#include <dirent.h>
-#include <dlfcn.h>
-#include <errno.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-static int calls;
-static int fails(const char *call, int folder, const char *path) {
-  char link[32], real[4096] = "";
-  if (!path || *path != '/') sprintf(link, "/proc/self/fd/%d", folder), readlink(link, real, 4095), path = real;
-  if (!strstr(path, getenv("WITHIN")) || access(getenv("ARMED"), F_OK)) return 0;
-  if (__atomic_fetch_add(&calls, 1, __ATOMIC_SEQ_CST) != atoi(getenv("FAILING"))) return 0;
-  syscall(SYS_unlinkat, -100, getenv("ARMED"), 0);
-  return errno = EIO;
-}
-#define WRAP(name, type, failure, folder, path) \
-  type name##_(long a, long b, long c, long d, long e) __asm__(#name); \
-  type name##_(long a, long b, long c, long d, long e) { \
-    return fails(#name, folder, (char *)path) ? failure : ((type(*)(long, long, long, long, long))dlsym(RTLD_NEXT, #name))(a, b, c, d, e); }
-WRAP(statx, int, -1, a, b) WRAP(open64, int, -1, -1, a) WRAP(opendir, void *, NULL, -1, a) WRAP(realpath, void *, NULL, -1, a)
-WRAP(mkdir, int, -1, -1, a) WRAP(rename, int, -1, -1, a) WRAP(unlink, int, -1, -1, a)
-WRAP(read, long, -1, a, 0) WRAP(write, long, -1, a, 0) WRAP(pwrite64, long, -1, a, 0) WRAP(fsync, int, -1, a, 0) WRAP(fdatasync, int, -1, a, 0)
-"""
-LIBRARY, ARCHIVES, SOUND = f"{lab.LAB}/shim.so", f"{lab.LAB}/archives", f"{lab.LAB}/sound"
+ARCHIVES, SOUND = f"{lab.LAB}/archives", f"{lab.LAB}/sound"
 FLAGS = ["--memory-mib", "512", "--backup-folder", ARCHIVES, "--shards", "1"]
 SUM, RIGHT = "SELECT sum(n) FROM payments", [(5050,)]
 
 
-class Trial:
+class Trial(Fault):
     """A node on a copy of the sound folder, and one call that is to fail."""
 
     def __init__(self, node: lab.Cluster, failing: int) -> None:
-        self.node, self.failing, self.armed = node, failing, f"{node.dir}/armed"
+        super().__init__(f"{node.dir}/armed", failing)
+        self.node = node
         node.wipe(0), shutil.copytree(SOUND, node.data(0))
-
-    def prefix(self, within: str) -> list[str]:
-        return ["env", f"LD_PRELOAD={LIBRARY}", f"WITHIN={within}", f"ARMED={self.armed}", f"FAILING={self.failing}"]
-
-    def arm(self) -> None:
-        open(self.armed, "w").close()
-
-    def disarm(self) -> bool:
-        """Tells whether a call has failed."""
-        try:
-            os.remove(self.armed)
-        except FileNotFoundError:
-            return True
-        return False
 
     def restart(self) -> None:
         self.node.kill(0), self.node.start(0)
@@ -121,7 +81,6 @@ def losses(place: int, step: Callable[[Trial], bool]) -> list[str]:
             return found
 
 
-subprocess.run(["cc", "-w", "-shared", "-fPIC", "-o", LIBRARY, "-x", "c", "-"], input=SHIM.encode(), check=True)
 os.mkdir(ARCHIVES)
 with lab.Cluster(flags=FLAGS) as first:
     for text in "CREATE TABLE payments AS SELECT generate_series(1, 99) AS n", "INSERT INTO payments VALUES (100)":
