@@ -653,8 +653,10 @@ impl Session {
 
     /// The dataflow, with this session's timeout for nodes that are out of reach, and its bound on gathering.
     fn dataflow(&self) -> Dataflow {
-        let settings = self.state.settings();
-        let shared = &self.dataflow;
+        Session::dataflow_under(self.state.settings(), &self.dataflow)
+    }
+
+    pub(crate) fn dataflow_under(settings: &Settings, shared: &Dataflow) -> Dataflow {
         let cluster = shared.cluster.with_timeout(settings.unreachable_timeout());
         Dataflow {
             cluster,

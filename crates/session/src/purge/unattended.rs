@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{afresh, begin_second_half, captures_from_before, refresh};
 use crate::engine::Engine;
+use crate::session::Session;
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// For each capture.
@@ -178,12 +179,7 @@ async fn take_over(
         tracing::error!(user, "a purge keeps being interrupted, so its captures stay unpurged");
         return forget().await;
     }
-    let mut session = engine.session(User::new(&user, Role::Administrator));
-    for (name, value) in &purge.settings {
-        // Some are for a transaction only, and another version may know others.
-        _ = session.configure(name, value);
-    }
-    let call = session.silent_call();
+    let call = with_settings_of(&purge, &engine.session(User::new(&user, Role::Administrator)).silent_call());
     let announcement = Announcement::make(&call, &purge.tables, purge.takeovers + 1).await?;
     // Even if this fails, the old writes may be gone.
     let forgotten = forget().await;
@@ -192,10 +188,24 @@ async fn take_over(
     forgotten
 }
 
+fn with_settings_of(purge: &Purge, call: &Call) -> Call {
+    let mut settings = Settings::default();
+    for (name, value) in &purge.settings {
+        // Another version may know others.
+        _ = settings.set(name, value);
+    }
+    afresh(&Call {
+        dataflow: Session::dataflow_under(&settings, &call.dataflow),
+        settings: settings.into(),
+        ..call.clone()
+    })
+}
+
 /// Takes over the purges that were under way when a backup was taken, which has just been restored.
 pub(crate) async fn finish_restored(call: &Call, purges: Vec<(String, Purge)>) {
-    let own = Call { user: Arc::new(User::new(ADMINISTRATOR, Role::Administrator)), ..afresh(call) };
+    let administrators = Call { user: Arc::new(User::new(ADMINISTRATOR, Role::Administrator)), ..call.clone() };
     for (sent_by, purge) in purges {
+        let own = with_settings_of(&purge, &administrators);
         match Announcement::make(&own, &purge.tables, 0).await {
             Ok(announcement) => {
                 call.notice(
@@ -231,7 +241,7 @@ async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Vec<St
             let refreshed = call.interrupt.guard(Box::pin(refresh_if_unpurged(&call, sent_by, &name, purged))).await;
             let Err(error) = refreshed else { break };
             if !PASSING_ERRORS.contains(&error.code) || tries == REFRESH_TRIES_MAX {
-                left.extend(is_the_clusters(&call, &error).then_some(name));
+                left.extend(is_the_clusters(&call.settings, &error).then_some(name));
                 break;
             }
             sleep(LOOK_AGAIN_AFTER).await;
@@ -244,11 +254,11 @@ async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Vec<St
 }
 
 /// Whether a failure ends when the cluster has room again, or is well.
-fn is_the_clusters(call: &Call, error: &Error) -> bool {
+fn is_the_clusters(settings: &Settings, error: &Error) -> bool {
     match error.code {
         // Without a budget of its own, a capture has what the disks can spare.
-        Code::OVER_BUDGET => call.settings.capture_budget().is_none(),
-        Code::OUT_OF_MEMORY => false,
+        Code::OVER_BUDGET => settings.capture_budget().is_none(),
+        Code::OUT_OF_MEMORY => error.is_crowded_out(),
         code => [Code::DISK_FULL, Code::IO].contains(&code) || PASSING_ERRORS.contains(&code),
     }
 }
@@ -295,4 +305,15 @@ async fn refresh_if_unpurged(call: &Call, sent_by: &str, name: &str, purged: &[P
         "a purge refreshes a capture without its client"
     );
     refreshed
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_purge_waits_for_memory_that_others_hold_but_not_for_more_than_there_is() {
+        let errors = [Error::crowded_out(), Error::new(Code::OUT_OF_MEMORY, "the plan is too large")];
+        assert_eq!(errors.map(|error| is_the_clusters(&Settings::default(), &error)), [true, false]);
+    }
 }

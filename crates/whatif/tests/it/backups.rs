@@ -262,6 +262,8 @@ fn a_purge_that_a_backup_fell_into_is_finished_after_the_restore() -> Result<()>
     purging.join().unwrap();
 
     let (_new, mut client) = start(1, 1, folder.path(), "")?;
+    // The purge goes by its own settings, under which the capture fits.
+    client.execute("SET capture_budget = '1'")?;
     client.execute(&format!("RESTORE FROM '{}'", folder.path().display()))?;
     await_unpurged(&mut client, "0");
     assert_eq!(client.execute("SELECT sum(n) FROM bills")?.scalar(), Some("8"));
