@@ -2,7 +2,8 @@
 //!
 //! Commits are optimistic, so of two writers to one table the slower always has to decide again, and beside a steady stream
 //! of inserts it would never get through. So an administrator's commit that keeps losing *reserves* its names: it asks all nodes
-//! to hold their commits to them back for a while. Of two reservations, the older write's counts.
+//! to hold their commits to them back for a while. Of two reservations, the older write's counts. A node that has stepped aside
+//! reserves nothing, since it has done so that nobody should wait for it.
 //!
 //! That is only a courtesy. Nothing but speed depends on a node's hearing of a reservation, and each runs out by itself.
 
@@ -97,7 +98,7 @@ impl Turn {
         let mut attempts = self.attempts.lock().await;
         if let Some(last) = attempts.attempted_at.filter(|_| self.may_reserve) {
             attempts.losses += 1;
-            if attempts.losses >= LOSSES_BEFORE_RESERVING {
+            if attempts.losses >= LOSSES_BEFORE_RESERVING && !self.cluster.has_stepped_aside() {
                 attempts.reserved_by = Some(write);
                 let names = names.iter().map(|name| (*name).to_owned()).collect();
                 let lasts = (2 * last.elapsed()).clamp(RESERVED_FOR_MIN, RESERVED_FOR_MAX);
@@ -115,5 +116,38 @@ impl Drop for Turn {
         let cluster = self.cluster.clone();
         let ended = encode(&Reservation { write, names: vec![], lasts: Duration::ZERO });
         runtime.spawn(async move { cluster.broadcast(TOPIC, ended).await });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::{Config, PEER_PORTS, Peering};
+    use futures::future::try_join_all;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_node_that_has_stepped_aside_reserves_nothing() {
+        // A host of their own, since a port that was found free can be taken before it is used.
+        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let seeds = Vec::from_iter((0..3).map(|node| format!("{host}:{}", 23_000 + node * PEER_PORTS)));
+        let folder = tempfile::tempdir().unwrap();
+        let open = |address: &String| {
+            let founder = Peering { seeds: seeds.clone(), founders: seeds.len(), is_fresh: true, ..Peering::default() };
+            let peering = Some(Peering { address: address.clone(), ..founder });
+            Cluster::open(Config { peering, ..Config::alone(folder.path().join(address)) })
+        };
+        let nodes = try_join_all(seeds.iter().map(open)).await.unwrap();
+        let write = nodes[0].with_timeout(Duration::from_secs(120)).begin("sales", Bytes::new()).await.unwrap();
+        while !nodes[2].has_stepped_aside() {
+            nodes[2].leave().await;
+        }
+        for (node, reserves) in [(&nodes[0], true), (&nodes[2], false)] {
+            let turn = Turn::new(node.clone(), Arc::default(), true);
+            for _ in 0..=LOSSES_BEFORE_RESERVING {
+                turn.take(write.id(), &["sales"]).await;
+            }
+            assert_eq!(turn.attempts.lock().await.reserved_by.is_some(), reserves);
+        }
     }
 }
