@@ -316,8 +316,17 @@ impl Cluster {
     /// Whether a write to the name is under way, by the catalog itself. One of an ailing node may never end, and does not count.
     pub async fn is_being_written(&self, name: &str) -> Result<bool> {
         let view = self.timed(self.node.catalog.refresh()).await?;
-        let is_well = |address: &str| view.map.find(address).is_none_or(|node| !view.map.members[&node].is_ailing);
-        Ok(Pending::coordinated_by(&view.state, is_well).names.contains(name))
+        Ok(Pending::of_well_nodes(&view).names.contains(name))
+    }
+
+    /// Returns when a node has been silent for at least as long as it had answered since the call.
+    pub async fn lasting_silence(&self, address: &str) {
+        self.node.peers.lasting_silence(address).await;
+    }
+
+    /// Whether this node leaves or limps, so that no other is to wait for it.
+    pub fn has_stepped_aside(&self) -> bool {
+        self.node.catalog.has_stepped_aside()
     }
 
     /// Returns once the node has been closed.

@@ -180,8 +180,7 @@ impl Node {
                 self.context.pulse.beat().await;
                 Reply::Done
             }
-            Request::Links if self.links.are_sound() => Reply::Done,
-            Request::Links => Reply::Declined,
+            Request::Links => Reply::Wellness(self.links.wellness(&self.context.pulse.pace)),
             Request::Notice(notices) => self.catalog.take_notices(notices)?.map_or(Reply::Declined, Reply::Confirmed),
             Request::Errand(errand) => {
                 Box::pin(self.catalog.run_errand(*errand)).await?.map_or(Reply::Declined, Reply::Carried)

@@ -175,7 +175,7 @@ pub struct Standing {
 pub enum Fitness {
     #[default]
     Fit,
-    /// Its machine hardly lets it run, or its network loses packets.
+    /// Its machine hardly lets it run, its network loses packets, or its disk is slow.
     Limping,
     /// It is about to exit.
     Leaving,

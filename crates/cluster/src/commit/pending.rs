@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use crate::catalog::record;
-use crate::catalog::view::{KnownWrite, State};
+use crate::catalog::view::{KnownWrite, State, View};
 
 /// What writes that have begun may yet change.
 #[derive(Debug, Default, PartialEq)]
@@ -23,8 +23,13 @@ impl Pending {
         Pending::coordinated_by(state, |_| true)
     }
 
+    /// Without the writes of ailing nodes, which may never end.
+    pub(crate) fn of_well_nodes(view: &View) -> Pending {
+        Pending::coordinated_by(&view.state, |address| view.map.member_at(address).is_none_or(|node| !node.is_ailing))
+    }
+
     /// Only the running writes of the nodes whose addresses count, and all that is proposed.
-    pub(crate) fn coordinated_by(state: &State, counts: impl Fn(&str) -> bool) -> Pending {
+    fn coordinated_by(state: &State, counts: impl Fn(&str) -> bool) -> Pending {
         let writes = state.writes.values().filter(|write| counts(&write.record.coordinator));
         let declared = writes.flat_map(|write| write.record.keys());
         let proposed = state.proposals.values().flat_map(|known| known.proposal.bindings());

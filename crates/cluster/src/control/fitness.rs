@@ -54,7 +54,7 @@ pub(crate) async fn leave(catalog: &CatalogClient) {
     catalog.backend.hand_over().await;
 }
 
-/// Has the node step aside for as long as its machine hardly lets it run, or its network loses packets.
+/// Has the node step aside for as long as its machine hardly lets it run, its network loses packets, or its disk is slow.
 pub(crate) async fn watch_for_limping(catalog: Arc<CatalogClient>, peers: Arc<Peers>, links: Arc<Links>) {
     tokio::join!(biased; links.keep_calling(&catalog, &peers), step_aside_while_limping(&catalog, &links));
 }
@@ -64,7 +64,9 @@ async fn step_aside_while_limping(catalog: &CatalogClient, links: &Links) {
     let mut contrary_windows = 0;
     loop {
         let settings = &catalog.context.settings;
-        let limps = limps_for_a_window(&*settings.busy_for).await || links.are_lossy();
+        let limps = limps_for_a_window(&*settings.busy_for).await
+            || links.are_lossy()
+            || (catalog.context.pulse.pace.is_slow() && links.lead_to_prompt_disks());
         let should_be_aside = limps && catalog.view().map.can_do_without(&settings.address);
         contrary_windows = if should_be_aside == is_aside { 0 } else { contrary_windows + 1 };
         if contrary_windows == if is_aside { WINDOWS_TO_RETURN } else { WINDOWS_TO_STEP_ASIDE } {

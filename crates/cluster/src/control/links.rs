@@ -5,19 +5,26 @@
 //! answers, and one late one when it heals. The fault is the node's own if more links are lossy than two other nodes, or one
 //! other zone, could explain. An answer counts as late only if its sender has sound links to others, so a network that is slow
 //! or full everywhere is nobody's fault.
+//!
+//! Where only the links between two zones are lossy, neither is more to blame, so the one whose name sorts later takes the blame.
+//! Both ends must have found the loss, or the other might just be slow to answer.
+//!
+//! The same calls tell whether the neighbours' disks are prompt, without which a slow one is nobody's fault either.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::NodeId;
 use crate::catalog::lease::CatalogClient;
-use crate::placement::Map;
+use crate::disk::pace::Pace;
+use crate::placement::{Map, Zone};
 use crate::transport::latency::listen_for;
 use crate::transport::message::{Reply, Request};
 use crate::transport::peers::Peers;
@@ -36,14 +43,28 @@ const SOUND_AFTER: u32 = 10;
 #[derive(Default)]
 pub(crate) struct Links([Mutex<Record>; LINKS]);
 
+/// What a node tells those that call it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Wellness {
+    /// Half of them will do, as beside one lossy zone.
+    has_sound_links: bool,
+    /// Those to which it has a lossy link.
+    lossy_zones: BTreeSet<String>,
+    has_prompt_disk: bool,
+}
+
 #[derive(Default)]
 struct Record {
     address: Option<String>,
+    zone: Option<String>,
     best: Option<Duration>,
     score: u32,
     prompt_in_a_row: u32,
     /// From when the score is full until it is 0.
     is_lossy: bool,
+    /// From when the other end finds the loss too, until there is none. That end stops looking once this one has stepped aside.
+    takes_blame: bool,
+    has_prompt_disk: bool,
 }
 
 impl Record {
@@ -51,17 +72,35 @@ impl Record {
         self.score = if is_late { LOSSY_SCORE.min(self.score + LATE_SCORE) } else { self.score.saturating_sub(1) };
         self.is_lossy = self.score == LOSSY_SCORE || (self.is_lossy && self.score > 0);
     }
+
+    fn note_wellness(&mut self, theirs: &Wellness, own_zone: Zone) {
+        let is_mutual = own_zone.is_some_and(|zone| theirs.lossy_zones.contains(zone));
+        self.takes_blame = self.is_lossy && (self.takes_blame || (is_mutual && own_zone > self.zone.as_deref()));
+        self.has_prompt_disk = theirs.has_prompt_disk;
+    }
 }
 
 impl Links {
-    pub fn are_lossy(&self) -> bool {
-        self.0.iter().filter(|link| link.lock().is_lossy).count() > LINKS_TO_A_ZONE_MAX
+    fn count(&self, counts: fn(&Record) -> bool) -> usize {
+        self.0.iter().filter(|link| counts(&link.lock())).count()
     }
 
-    /// Whether half of them are, as beside one lossy zone.
-    pub fn are_sound(&self) -> bool {
-        let count = |counts: fn(&Record) -> bool| self.0.iter().filter(|link| counts(&link.lock())).count();
-        2 * count(|link| link.prompt_in_a_row >= SOUND_AFTER) >= count(|link| link.address.is_some()).max(1)
+    pub fn are_lossy(&self) -> bool {
+        self.count(|link| link.is_lossy) > LINKS_TO_A_ZONE_MAX || self.count(|link| link.takes_blame) > 0
+    }
+
+    pub fn lead_to_prompt_disks(&self) -> bool {
+        self.count(|link| link.has_prompt_disk) > LINKS_TO_A_ZONE_MAX
+    }
+
+    pub fn wellness(&self, disk: &Pace) -> Wellness {
+        let sound = self.count(|link| link.prompt_in_a_row >= SOUND_AFTER);
+        let lossy = self.0.iter().map(|link| link.lock()).filter(|link| link.is_lossy);
+        Wellness {
+            has_sound_links: 2 * sound >= self.count(|link| link.address.is_some()).max(1),
+            lossy_zones: lossy.filter_map(|link| link.zone.clone()).collect(),
+            has_prompt_disk: disk.is_prompt(),
+        }
     }
 
     pub async fn keep_calling(&self, catalog: &CatalogClient, peers: &Arc<Peers>) {
@@ -70,28 +109,32 @@ impl Links {
                 sleep(CALL_EVERY).await;
                 let view = catalog.view().without_names();
                 let neighbour = view.me.and_then(|me| neighbours(&view.map, me).get(link).copied());
-                call(&self.0[link], neighbour.map(|node| view.map.address(node)), peers).await;
+                let own_zone = view.me.and_then(|me| view.map.zone(me));
+                call(&self.0[link], &view.map, neighbour, own_zone, peers).await;
             }
         };
         join_all((0..LINKS).map(keep_calling)).await;
     }
 }
 
-async fn call(record: &Mutex<Record>, address: Option<&str>, peers: &Arc<Peers>) {
+async fn call(record: &Mutex<Record>, map: &Map, neighbour: Option<NodeId>, own_zone: Zone<'_>, peers: &Arc<Peers>) {
+    let address = neighbour.map(|node| map.address(node));
     if record.lock().address.as_deref() != address {
         *record.lock() = Record { address: address.map(str::to_owned), ..Record::default() };
     }
     let Some(address) = address else { return };
+    record.lock().zone = neighbour.and_then(|node| map.zone(node)).map(str::to_owned);
     let (began, best) = (Instant::now(), record.lock().best);
-    let answered = peers.call(address, Request::Links).map(|reply| Some(matches!(reply.ok()?, Reply::Done)));
-    let answered = answered.boxed().shared();
+    let wellness = |reply| if let Ok(Reply::Wellness(theirs)) = reply { Some(theirs) } else { None };
+    let answered = peers.call(address, Request::Links).map(wellness).boxed().shared();
     let is_late = listen_for(best.unwrap_or_default() + LATE_BY, answered.clone()).await.is_none();
     record.lock().prompt_in_a_row *= u32::from(!is_late);
-    if let Some(has_sound_links) = answered.await {
+    if let Some(theirs) = answered.await {
         let mut record = record.lock();
         record.prompt_in_a_row = SOUND_AFTER.min(record.prompt_in_a_row + u32::from(!is_late));
         record.best = Some(began.elapsed().min(best.unwrap_or(Duration::MAX)));
-        record.note_answer(is_late && has_sound_links);
+        record.note_answer(is_late && theirs.has_sound_links);
+        record.note_wellness(&theirs, own_zone);
     }
 }
 
@@ -125,6 +168,18 @@ mod tests {
         assert!(are_lossy([&lossy, &lossy, &lossy, "..."]));
         assert!(!are_lossy([&lossy, &lossy, &hiccups, "...!..."]));
         assert!(are_lossy([&*format!("{lossy}....."); LINKS]) && !are_lossy([&*format!("{lossy}............"); LINKS]));
+    }
+
+    #[test]
+    fn a_zone_takes_no_blame_for_neighbours_that_are_only_slow_to_answer() {
+        let mut link = Record { zone: Some("b".into()), is_lossy: true, ..Record::default() };
+        let mut takes_blame = |own_zone, lossy_zone: &str| {
+            let theirs =
+                Wellness { has_sound_links: true, lossy_zones: [lossy_zone.into()].into(), has_prompt_disk: true };
+            link.note_wellness(&theirs, Some(own_zone));
+            link.takes_blame
+        };
+        assert!(!takes_blame("c", "a") && !takes_blame("a", "a") && takes_blame("c", "c") && takes_blame("c", "a"));
     }
 
     #[test]

@@ -66,10 +66,11 @@ impl Watchdog {
         let mut works_since = Instant::now();
         let mut cut_off_probes = 0;
         loop {
+            let moved_bytes = self.disk.moved_bytes();
             sleep(PROBE_EVERY).await;
             // Nobody could take a lone node's place.
             if self.catalog.view().map.members.len() > 1
-                && let Err(error) = self.probe().await
+                && let Err(error) = self.probe(moved_bytes).await
             {
                 tracing::error!(%error, "this node's disk has failed, so other nodes will take its shards");
                 works_since = Instant::now();
@@ -109,18 +110,21 @@ impl Watchdog {
         (2 * silent > others.len()).then_some(silent)
     }
 
-    async fn probe(&self) -> Result<()> {
+    /// `moved_bytes` are the disk's at the end of the probe before.
+    async fn probe(&self, moved_bytes: u64) -> Result<()> {
         let mut probe = pin!(async {
             self.catalog.context.pulse.watch_write(0, self.disk.probe()).await?;
             // A listing is too dear for every probe, but without one this node makes no copies.
             if self.repair.cannot_list() { self.disk.list().await.map(drop) } else { Ok(()) }
         });
         let mut progress = self.disk.progress();
-        let mut idle_ticks = 0;
+        let (mut ticks, mut idle_ticks) = (0, 0);
         while idle_ticks < STALLED_AFTER_TICKS {
             if let Ok(outcome) = timeout(TICK, &mut probe).await {
+                self.catalog.context.pulse.pace.note_probe(TICK * ticks, self.disk.moved_bytes() - moved_bytes);
                 return outcome;
             }
+            ticks += 1;
             let before = std::mem::replace(&mut progress, self.disk.progress());
             idle_ticks = if progress == before { idle_ticks + 1 } else { 0 };
         }

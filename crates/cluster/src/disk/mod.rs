@@ -2,6 +2,7 @@
 
 pub(crate) mod background;
 pub(crate) mod folder;
+pub(crate) mod pace;
 pub(crate) mod pulse;
 
 use std::io::{self, Write};
@@ -44,6 +45,8 @@ pub(crate) trait Disk: Send + Sync {
     async fn probe(&self) -> Result<()>;
     /// Grows while the disk gets writes done, however slowly.
     fn progress(&self) -> u64;
+    /// How many this process has read or written.
+    fn moved_bytes(&self) -> u64;
     /// What segments may still take, which leaves out the reserve.
     async fn free_bytes(&self) -> Result<u64>;
 }
@@ -114,6 +117,10 @@ impl Disk for Store {
 
     fn progress(&self) -> u64 {
         self.synced_segments()
+    }
+
+    fn moved_bytes(&self) -> u64 {
+        Store::moved_bytes(self)
     }
 
     async fn remove(&self, segment: Segment) -> Result<()> {

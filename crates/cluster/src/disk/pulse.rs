@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::CHUNK_BYTES;
+use super::pace::Pace;
 use crate::Segment;
 
 const READS_STUCK_AFTER: Duration = Duration::from_millis(250);
@@ -18,6 +19,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Pulse {
+    pub pace: Pace,
     reads: Mutex<Queue>,
     writes: Mutex<Queue>,
 }

@@ -23,6 +23,7 @@ use crate::voters::membership::{DiskReport, EtcdMember, LastChange, MemberId, Me
 use crate::{Error, Result};
 
 pub(super) const VOTER_METHOD: &str = "/whatif.Peer/Voter";
+pub(super) const CATCH_UP_METHOD: &str = "/whatif.Peer/CatchUp";
 const MEMBERSHIP_FILE: &str = "membership";
 /// It is the voters' own, and so lies outside the catalog's keys.
 pub(super) const HISTORY_KEY: &str = "whatif-history";
@@ -46,13 +47,6 @@ impl Local {
         Ok(Local { clients: Clients::new(connections.tls.clone()), folder, address, connections })
     }
 
-    /// One that is missing or damaged is empty, and so is asked for again.
-    pub(super) fn saved_membership(&self) -> Result<Membership> {
-        let twice = read_if_present(&self.folder.join(MEMBERSHIP_FILE))?.and_then(|bytes| decode(&bytes).ok());
-        let twice = twice.filter(|(first, second): &(Membership, Membership)| encode(first) == encode(second));
-        Ok(twice.unwrap_or_default().0)
-    }
-
     pub(super) async fn with_etcd<T, F: Future<Output = Result<T, etcd_client::Error>>>(
         &self,
         node: &Address,
@@ -72,12 +66,22 @@ impl Local {
 impl Host for Local {
     type Process = Process;
 
+    async fn catch_up_through(&self, via: &str, node: &str) -> Result<CaughtUp> {
+        self.connections.invoke(via, CATCH_UP_METHOD, node.to_owned()).await?
+    }
+
     async fn ask(&self, node: &str, question: Question) -> Result<Report> {
         self.connections.invoke(node, VOTER_METHOD, question).await
     }
 
     async fn resolve(&self, node: &str) -> Result<Vec<SocketAddr>> {
         Ok(tokio::net::lookup_host(node).await?.collect())
+    }
+
+    async fn saved_membership(&self) -> Result<Membership> {
+        let bytes = self.in_folder(|folder| read_if_present(&folder.join(MEMBERSHIP_FILE))).await??;
+        let twice = bytes.and_then(|bytes| decode::<(Membership, Membership)>(&bytes).ok());
+        Ok(twice.filter(|(first, second)| encode(first) == encode(second)).unwrap_or_default().0)
     }
 
     async fn save_membership(&self, membership: &Membership) -> Result<()> {

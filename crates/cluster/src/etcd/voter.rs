@@ -7,12 +7,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::host::{Local, VOTER_METHOD};
+use super::host::{CATCH_UP_METHOD, Local, VOTER_METHOD};
 use crate::config::Peering;
 use crate::context::Settings;
 use crate::disk::folder::was_claimed;
 use crate::transport::address::Address;
 use crate::transport::grpc::{Connections, method};
+use crate::voters::host::Host;
 use crate::voters::known::{CALLED_WITHIN, Known};
 use crate::voters::membership::{Call, Membership, Question};
 use crate::voters::strangers::KEEP_FOLDER;
@@ -33,7 +34,7 @@ impl Voter {
     ) -> Result<Arc<Voter>> {
         let host = Local::prepare(data.join(FOLDER), peering.address.parse()?, connections)?;
         // The others know it too. But a node that may have had one is not new.
-        let saved = host.saved_membership();
+        let saved = host.saved_membership().await;
         let known = Known {
             peering: Arc::new(peering.clone()),
             cluster: settings.cluster.clone(),
@@ -48,11 +49,16 @@ impl Voter {
     /// The methods by which voters call each other.
     pub fn router(self: Arc<Self>) -> axum::Router {
         let router = self.clone().recovery_router().merge(self.clone().forwarding_router());
+        let voter = self.clone();
+        let catch_up = move |node: String| {
+            let voter = voter.clone();
+            async move { Some(voter.catch_up_for_another(&node).await) }
+        };
         let answer = move |question| {
             let answer = tokio::spawn(self.clone().answer(question));
             async move { answer.await.ok() }
         };
-        router.route(VOTER_METHOD, method(answer))
+        router.route(VOTER_METHOD, method(answer)).route(CATCH_UP_METHOD, method(catch_up))
     }
 
     pub fn catalog_urls(&self) -> Vec<String> {

@@ -226,3 +226,18 @@ async fn each_fault_among_watched_nodes_is_found_within_a_second() {
         assert!(faults.iter().any(|fault| fault.iter().eq(at_fault)), "{faults:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_node_is_waited_for_about_as_long_as_the_work_that_needs_it_has_run() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 5, false).await;
+    let node = world.serving(0).unwrap();
+    for (has_run_s, waits_s) in [(0, 1..2), (6, 4..8)] {
+        let mut silence = Box::pin(node.peers.lasting_silence("4"));
+        assert!(timeout(Duration::from_secs(has_run_s), &mut silence).await.is_err());
+        world.harm(4, |machine| machine.is_paused = true);
+        let paused = tokio::time::Instant::now();
+        silence.await;
+        assert!(waits_s.contains(&paused.elapsed().as_secs()), "{:?}", paused.elapsed());
+        world.harm(4, |machine| machine.is_paused = false);
+    }
+}

@@ -80,7 +80,11 @@ impl World {
 
     async fn carry(&self, from: usize, to: usize) -> Result<()> {
         self.delay().await;
-        if [from, to].iter().any(|end| self.machines.lock()[*end].is_lossy) && self.draw(0..3) == 0 {
+        let is_lossy = |(near, far): (usize, usize)| {
+            let all = self.machines.lock();
+            all[near].is_lossy || (all[far].zone.is_some() && all[near].lossy_zone == all[far].zone)
+        };
+        if [(from, to), (to, from)].into_iter().any(is_lossy) && self.draw(0..3) == 0 {
             self.pass_time(200..600).await;
         }
         let is_blocked =
@@ -272,10 +276,16 @@ impl Disk for Port {
     }
 
     async fn probe(&self) -> Result<()> {
+        let began = Instant::now();
+        self.world().wait_while(|machines| began.elapsed() < machines[self.node].probes_take).await;
         self.writing(|_| ()).await
     }
 
     fn progress(&self) -> u64 {
+        0
+    }
+
+    fn moved_bytes(&self) -> u64 {
         0
     }
 

@@ -87,3 +87,17 @@ async fn all_that_a_swap_would_change_is_pending_before_it_is_sent() {
         assert!(outcome.is_ok() && (last.names.contains("second") || last.values.contains("second")), "{last:?}");
     }
 }
+
+/// A schedule gives way to those of well nodes alone.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_stuck_on_a_stalled_disk_is_pending_but_not_worth_waiting_for() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 6, false).await;
+    let _write = world.serving(4).unwrap().committer.begin("scheduled", Bytes::new()).await.unwrap();
+    for is_stalled in [false, true, false] {
+        world.harm(4, |machine| machine.is_stalled = is_stalled);
+        sleep(Duration::from_secs(60)).await;
+        let view = world.serving(0).unwrap().catalog.refresh().await.unwrap();
+        assert!(Pending::of(&view.state).names.contains("scheduled"));
+        assert_eq!(Pending::of_well_nodes(&view).names.is_empty(), is_stalled);
+    }
+}

@@ -66,6 +66,12 @@ pub struct Machine {
     pub is_stalled: bool,
     /// Its log can be neither read nor removed.
     pub has_bad_log: bool,
+    /// Its saved membership cannot be read.
+    pub has_bad_membership: bool,
+    /// Its etcd takes no calls from other nodes, but for Raft's.
+    pub has_closed_port: bool,
+    /// The nodes whose calls reach neither it nor its etcd.
+    pub deaf_to: BTreeSet<usize>,
     /// For each answer to a client. It keeps up with its leader all the same.
     pub etcd_takes: Duration,
     /// The nodes that have called it, and its etcd.
@@ -189,7 +195,7 @@ impl Port {
             peering: Arc::new(Peering { address: address(self.node), seeds, founders, zone, ..Peering::default() }),
             cluster: Arc::new(disk.cluster.map_or_else(OnceLock::new, OnceLock::from)),
             has_history: disk.cluster.is_some(),
-            membership: disk.membership,
+            membership: self.saved_membership().await.unwrap_or_default(),
             ..Known::default()
         };
         let node = Supervisor::new(self.clone(), Arc::new(self.clone()), known).await.unwrap();
@@ -205,7 +211,8 @@ impl Port {
     async fn travel(&self, to: usize) {
         let takes_ms = self.model.lock().random.random_range(1..5);
         sleep(Duration::from_millis(takes_ms)).await;
-        if !self.model.lock().reaches(self.node, to) {
+        let is_deaf = self.model.lock().machines[to].deaf_to.contains(&self.node);
+        if is_deaf || !self.model.lock().reaches(self.node, to) {
             std::future::pending().await
         }
     }
@@ -213,6 +220,9 @@ impl Port {
     /// The log of a node's running etcd, and its leader.
     async fn etcd(&self, node: usize) -> Result<(Log, Option<MemberId>)> {
         self.travel(node).await;
+        if node != self.node && self.model.lock().machines[node].has_closed_port {
+            return std::future::pending().await;
+        }
         let takes = self.model.lock().machines[node].etcd_takes;
         sleep(takes).await;
         let mut model = self.model.lock();
@@ -252,6 +262,12 @@ impl Folder for Port {
 impl Host for Port {
     type Process = ();
 
+    async fn catch_up_through(&self, via: &str, node: &str) -> Result<CaughtUp> {
+        self.travel(machine_at(via)).await;
+        let (via, stop) = self.model.lock().machines[machine_at(via)].node.clone().ok_or_else(unreachable)?;
+        until(stop, via.catch_up_for_another(node)).await.ok_or_else(unreachable)?
+    }
+
     async fn ask(&self, node: &str, question: Question) -> Result<Report> {
         // No certificate has a node's other name.
         let to = node.parse().map_err(|_| unreachable())?;
@@ -273,6 +289,10 @@ impl Host for Port {
     async fn resolve(&self, node: &str) -> Result<Vec<SocketAddr>> {
         let machines = node.trim_start_matches("host-").split('+');
         Ok(machines.map(|machine| SocketAddr::from(([127, 0, 0, 1], machine_at(machine) as u16))).collect())
+    }
+
+    async fn saved_membership(&self) -> Result<Membership> {
+        self.machine(|it| (!it.has_bad_membership).then(|| it.disk.membership.clone())).ok_or_else(unreachable)
     }
 
     async fn save_membership(&self, membership: &Membership) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Nodes that waive their leases, because they leave or limp.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -68,19 +69,82 @@ fn no_read_is_stale_while_nodes_waive_their_leases_and_take_them_again() {
     }
 }
 
+/// Six nodes that step aside if they limp, in so many zones.
+async fn watchful(zones: usize) -> Arc<World> {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 6, false).await;
+    for index in (0..6).filter(|_| zones > 0) {
+        world.kill(index);
+        world.harm(index, |machine| machine.zone = Some((index % zones).to_string()));
+        world.start(index);
+        sleep(Duration::from_secs(20)).await;
+    }
+    (0..6).for_each(|index| watch(&world, index));
+    world
+}
+
+fn watch(world: &World, index: usize) {
+    let node = world.serving(index).unwrap();
+    node.context.spawn(watch_for_limping(node.catalog.clone(), node.peers.clone(), node.links.clone()));
+}
+
+/// For half a minute.
+async fn check_aside(world: &World, aside: &[usize]) {
+    for _ in 0..30 {
+        let is_aside = |index: &usize| world.serving(*index).unwrap().catalog.cached(|_| true).is_none();
+        assert_eq!(Vec::from_iter((0..6).filter(is_aside)), aside);
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_with_lossy_links_steps_aside_unless_all_have_them() {
-    let world = World::found_with(SeedableRng::seed_from_u64(0), 6, false).await;
-    let nodes = Vec::from_iter((0..6).map(|index| world.serving(index).unwrap()));
-    for node in &nodes {
-        node.context.spawn(watch_for_limping(node.catalog.clone(), node.peers.clone(), node.links.clone()));
-    }
+    let world = watchful(0).await;
     for (lossy, aside) in [(4..5, vec![4]), (0..0, vec![]), (0..6, vec![])] {
         (0..6).for_each(|index| world.harm(index, |machine| machine.is_lossy = lossy.contains(&index)));
         sleep(Duration::from_secs(30)).await;
-        for _ in 0..30 {
-            assert_eq!(Vec::from_iter((0..6).filter(|&index| nodes[index].catalog.cached(|_| true).is_none())), aside);
-            sleep(Duration::from_secs(1)).await;
+        check_aside(&world, &aside).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_zones_with_lossy_links_between_them_one_steps_aside() {
+    let world = watchful(3).await;
+    for (far, aside) in [(Some("2"), vec![2, 5]), (None, vec![]), (Some("1"), vec![1, 4]), (None, vec![])] {
+        for index in [0, 3] {
+            world.harm(index, |machine| machine.lossy_zone = far.map(str::to_owned));
+        }
+        sleep(Duration::from_secs(40)).await;
+        check_aside(&world, &aside).await;
+    }
+    // If all links of a zone are lossy, that is the one, whatever its name.
+    [0, 3].into_iter().for_each(|index| world.harm(index, |machine| machine.is_lossy = true));
+    sleep(Duration::from_secs(30)).await;
+    check_aside(&world, &[0, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_a_slow_disk_steps_aside_unless_all_have_one() {
+    let world = watchful(0).await;
+    for (slow, aside) in [(4..5, vec![4]), (0..0, vec![]), (0..6, vec![])] {
+        let takes = |index| Duration::from_secs(if slow.contains(&index) { 2 } else { 0 });
+        (0..6).for_each(|index| world.harm(index, |machine| machine.probes_take = takes(index)));
+        sleep(Duration::from_secs(30)).await;
+        check_aside(&world, &aside).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_waits_for_a_node_behind_a_cut_link_and_neither_end_steps_aside() {
+    for far in 1..6 {
+        let world = watchful(0).await;
+        world.cuts.lock().extend([(0, far), (far, 0)]);
+        check_aside(&world, &[]).await;
+        for writes in 1..=3 {
+            let began = Instant::now();
+            write(&world, 0, NAMES[0]).await;
+            assert!(began.elapsed() < Duration::from_secs(1), "{:?} for write {writes}", began.elapsed());
+            let read = async |node| client::read(&world, node, NAMES[0], Duration::ZERO).await.unwrap();
+            assert_eq!(read(far).await, read(0).await);
         }
     }
 }

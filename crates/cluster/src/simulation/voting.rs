@@ -444,3 +444,32 @@ async fn a_voter_retires_beside_dead_nodes_if_the_others_can_take_writes() {
         assert!(site.write(1, 0).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_write_waits_for_voters_behind_closed_ports_or_cut_links() {
+    for (hidden, is_cut) in [(0..2, false), (0..2, true), (3..5, false), (3..5, true)] {
+        let site = Site::found(0, &[6]).await;
+        for machine in &mut site.0.lock().machines[hidden] {
+            (machine.has_closed_port, machine.deaf_to) = (!is_cut, [2, 5].into_iter().filter(|_| is_cut).collect());
+        }
+        for writer in [2, 5].map(|node| site.node(node).unwrap()) {
+            assert_eq!(timeout(SECOND, writer.is_at_strength()).await, Ok(true));
+            assert_eq!(timeout(SECOND, writer.has_margin()).await, Ok(true));
+        }
+        (3..5).for_each(|voter| site.0.lock().machines[voter].is_stalled = true);
+        assert!(!site.node(2).unwrap().has_margin().await, "a voter has answered for another");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_membership_that_could_not_be_read_at_the_start_is_read_again() {
+    let site = Site::found(0, &[5]).await;
+    let set_fault = |has_it| site.0.lock().machines.iter_mut().for_each(|machine| machine.has_bad_membership = has_it);
+    site.nodes().for_each(|node| site.0.lock().kill(node));
+    set_fault(true);
+    site.boot().await;
+    sleep(20 * SECOND).await;
+    assert!(!site.any_has_joined());
+    set_fault(false);
+    site.within(30, "resuming", |site| site.all_serve() && site.is_whole()).await;
+}

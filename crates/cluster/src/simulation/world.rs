@@ -63,6 +63,8 @@ pub struct Machine {
     pub is_paused: bool,
     /// Whether a third of its messages to and from other nodes come late, as if they had to be sent again.
     pub is_lossy: bool,
+    /// The same, for the nodes of that zone alone.
+    pub lossy_zone: Option<String>,
     /// For how long its monotonic clock has stood still.
     pub slept: Duration,
     pub is_full: bool,
@@ -89,6 +91,8 @@ pub struct Machine {
     pub arrivals: Vec<Segment>,
     /// How long its disk takes for each segment, beyond the usual.
     pub writes_take: Duration,
+    /// The same for a probe.
+    pub probes_take: Duration,
     /// Whether its process dies a moment after each start, and is started again.
     pub is_crashing: bool,
     /// Whether its process calls itself by another spelling of its address.

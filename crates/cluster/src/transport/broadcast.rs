@@ -4,10 +4,14 @@
 //! unanswered. Nobody goes round the relays to every node: they all seem silent just when this node is overloaded or cut off.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout_at};
 
 use super::latency::{LatencyClass, PingTimeout};
 use super::message::{Reply, Request};
@@ -17,6 +21,11 @@ use crate::catalog::record::Revision;
 use crate::catalog::view::View;
 use crate::placement::GroupId;
 use crate::{NodeId, Segment};
+
+/// One of them may be cut off from the same node.
+const DETOURS_MAX: usize = 2;
+/// Where the direct call has failed outright.
+const DETOUR_AWAITED_FOR: Duration = Duration::from_millis(100);
 
 type Requests = Vec<(NodeId, Request)>;
 type Replies = BTreeMap<NodeId, Reply>;
@@ -111,8 +120,12 @@ impl Peers {
         let map = &view.map;
         let is_home = view.me.is_some_and(|me| map.members[&me].group == group);
         let is_direct = is_home || self.are_at_hand(view, &left);
+        if is_direct && !is_large(map) {
+            let ask = async |(node, request)| Some((node, self.ask_nearby(view, node, request, ping_timeout).await?));
+            return join_all(left.into_iter().map(ask)).await.into_iter().flatten().collect();
+        }
         // Among many nodes some link is always missing, so a neighbour tries what this node could not.
-        let relays = if is_direct && !is_large(map) { Vec::new() } else { self.relays(view, group) };
+        let relays = self.relays(view, group);
         let (mut replies, mut opinions, asked) = (Replies::new(), 0, left.len());
         for relay in is_direct.then_some(None).into_iter().chain(relays.into_iter().map(Some)) {
             let more = match relay {
@@ -130,6 +143,35 @@ impl Peers {
             ping_timeout = ping_timeout.min(PingTimeout::Ordinary.duration());
         }
         replies
+    }
+
+    /// A suspect that is up may be behind a cut link, so a neighbour asks it too. That adds next to no wait if it is dead.
+    async fn ask_nearby(
+        self: &Arc<Self>,
+        view: &View,
+        node: NodeId,
+        request: Request,
+        ping_timeout: Duration,
+    ) -> Option<Reply> {
+        let member = &view.map.members[&node];
+        if !(member.is_up() && self.is_suspect(&member.address)) {
+            return self.ask_directly(&member.address, request, ping_timeout).await.ok();
+        }
+        let (began, requests) = (Instant::now(), vec![(node, request.clone())]);
+        let mut relays = self.relays(view, member.group);
+        relays.retain(|relay| self.suspicion(&view.map, *relay) == 0);
+        let detour = async |relay| self.ask_through(view, relay, &requests, ping_timeout, false).await?.remove(&node);
+        let mut relayed =
+            FuturesUnordered::from_iter(relays.into_iter().take(DETOURS_MAX).map(detour)).filter_map(ready);
+        let direct = tokio::select! {
+            biased;
+            direct = self.ask_directly(&member.address, request, ping_timeout) => direct,
+            Some(reply) = relayed.next() => return Some(reply),
+        };
+        match direct {
+            Ok(reply) => Some(reply),
+            Err(_) => timeout_at(began + DETOUR_AWAITED_FOR, relayed.next()).await.ok()?,
+        }
     }
 
     /// `None` if the relay itself is silent.

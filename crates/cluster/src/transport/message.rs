@@ -11,6 +11,7 @@ use super::latency::LatencyClass;
 use crate::catalog::errand::{CatalogAnswer, Errand};
 use crate::catalog::notice::{Confirmation, Notice};
 use crate::catalog::record::Revision;
+use crate::control::links::Wellness;
 use crate::disk::CHUNK_BYTES;
 use crate::replication::tree::relist::{Relisted, Relisting};
 use crate::replication::tree::vouch::Claim;
@@ -53,7 +54,7 @@ pub(crate) struct Sender {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Ping,
-    /// Declined unless its links to its neighbours are sound. Unlike a ping, it waits for no disk.
+    /// Answer with `Wellness`. Unlike a ping, it waits for no disk.
     Links,
     /// Keys have changed, or are about to. Answer with `Confirmed` or `Declined`.
     Notice(Vec<Notice>),
@@ -168,6 +169,7 @@ pub(crate) enum Reply {
     Faults(BTreeSet<Fault>),
     /// The node's line is so much later than others' that another holder should run the task.
     Late(Duration),
+    Wellness(Wellness),
 }
 
 impl Reply {

@@ -177,6 +177,18 @@ impl Peers {
         }
     }
 
+    /// Returns when the peer has been silent for as long as it had answered before, counted from the call. To give work up
+    /// then costs at most as much again as has been spent waiting.
+    pub async fn lasting_silence(self: &Arc<Self>, address: &str) {
+        let (began, peer) = (Instant::now(), self.get(address));
+        loop {
+            self.silence(address, PingTimeout::Ordinary.duration()).await;
+            if peer.heard.lock().is_none_or(|heard| heard.elapsed() >= heard - began) {
+                return;
+            }
+        }
+    }
+
     /// Returns when the peer is silent and has lost its lease. Nobody then waits for the work that it has asked for.
     pub async fn departure(self: &Arc<Self>, address: &str) {
         let is_down = || {

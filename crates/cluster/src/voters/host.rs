@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
 
 use super::history::History;
 use super::membership::{DiskReport, EtcdMember, LastChange, MemberId, Membership, Question, Report};
@@ -44,6 +45,7 @@ pub(crate) struct Status {
 }
 
 /// What a voter had once it was caught up.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct CaughtUp {
     pub history: History,
     /// None while its leader has yet to note its reign.
@@ -72,10 +74,14 @@ pub(crate) trait Host: Send + Sync + 'static {
     /// Dropping it kills etcd.
     type Process: Send + Sync;
 
+    /// Has the node `via` do what [`Host::catch_up`] does.
+    async fn catch_up_through(&self, via: &str, node: &str) -> Result<CaughtUp>;
     async fn ask(&self, node: &str, question: Question) -> Result<Report>;
     /// Where an address leads.
     async fn resolve(&self, node: &str) -> Result<Vec<SocketAddr>>;
 
+    /// One that is missing or damaged is empty, and so is asked for again.
+    async fn saved_membership(&self) -> Result<Membership>;
     async fn save_membership(&self, membership: &Membership) -> Result<()>;
     async fn look_at_disk(&self) -> Result<DiskReport>;
     /// Whether a want of room may be why etcd has exited.

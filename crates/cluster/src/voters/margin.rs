@@ -1,9 +1,13 @@
 //! Finding out how many voters have all that the catalog has.
+//!
+//! A voter that this node cannot reach may still vote, as behind a closed port or a cut link. So it is also asked through
+//! other nodes. The answer is its own etcd's, to a read that began after the question, whoever has carried it.
 
 use std::future::ready;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -12,12 +16,15 @@ use super::host::{CaughtUp, Host};
 use super::known::Known;
 use super::supervisor::{Supervisor, within};
 use crate::placement::voters_for_a_change;
+use crate::{Error, Result};
 
 /// A reign that is not noted by then never will be, as when its record is damaged.
 const REIGN_NOTED_WITHIN: Duration = Duration::from_secs(10);
 /// Voters that are all well have answered by then.
 const LEADER_ASKED_AFTER: Duration = Duration::from_millis(50);
 const LEADER_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
+/// A voter is asked through its own node and then through the others, one more each time that this has passed.
+const DETOUR_AFTER: Duration = Duration::from_millis(150);
 
 impl Known {
     /// After a recovery, a later reign may have a lower term.
@@ -69,8 +76,9 @@ impl<H: Host> Supervisor<H> {
     /// The first so many voters to be caught up, unless there are fewer.
     pub(super) async fn caught_up(&self, wanted: usize) -> Option<Vec<CaughtUp>> {
         let membership = self.known.lock().membership.clone();
-        let mut reads: FuturesUnordered<_> =
-            membership.voters().map(|member| within(REPORT_WITHIN, self.host.catch_up(&member.address))).collect();
+        let addresses = Vec::from_iter(membership.voters().map(|member| member.address.clone()));
+        let read = |place| within(REPORT_WITHIN, self.catch_up_by_any_way(&addresses, place));
+        let mut reads = FuturesUnordered::from_iter((0..addresses.len()).map(read));
         let mut voters = Vec::new();
         // A voter that a recovery has gone on from is caught up with itself alone. So is a stranger's, at a voter's address.
         let is_ours = |voter: &CaughtUp| {
@@ -81,6 +89,28 @@ impl<H: Host> Supervisor<H> {
             voters.extend(reads.next().await?.ok().filter(is_ours));
         }
         Some(voters)
+    }
+
+    /// Asks the voter at this place among them.
+    async fn catch_up_by_any_way(&self, voters: &[String], place: usize) -> Result<CaughtUp> {
+        let voter = &voters[place];
+        let mut detours = Vec::from_iter(voters[place..].iter().chain(&voters[..place]));
+        detours.retain(|via| **via != self.peering.address);
+        let mut reads = FuturesUnordered::from_iter([self.host.catch_up(voter)]);
+        for via in detours {
+            match timeout(DETOUR_AFTER, reads.next()).await {
+                Ok(Some(Ok(caught_up))) => return Ok(caught_up),
+                _ => reads.push(self.host.catch_up_through(via, voter)),
+            }
+        }
+        select_ok(reads).await.map(|(caught_up, _)| caught_up)
+    }
+
+    pub async fn catch_up_for_another(&self, voter: &str) -> Result<CaughtUp> {
+        if self.known.lock().membership.voters().all(|member| member.address != voter) {
+            return Err(Error::Unreachable(format!("{voter} is not known to vote")));
+        }
+        within(REPORT_WITHIN, self.host.catch_up(voter)).await
     }
 }
 

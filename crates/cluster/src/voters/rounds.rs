@@ -13,7 +13,7 @@ use super::course::Action;
 use super::discovery::{BUSY_ROUND_EVERY, Pause, REPORT_WITHIN};
 use super::history::History;
 use super::host::{Change, Host, Start};
-use super::known::OwnLog;
+use super::known::{Known, OwnLog};
 use super::leader::{Leader, Plan};
 use super::membership::{EtcdMember, MemberId, Membership, Question, VoterState};
 use super::supervisor::{Supervisor, within};
@@ -211,6 +211,7 @@ impl<H: Host> Supervisor<H> {
             let is_excused = self.look_for_hindrance().await? || self.host.is_short_of_room().await?;
             self.known.lock().note_exit(&exit, state, is_excused);
         }
+        self.recall_membership().await;
         let runs = process.is_some();
         if !runs && self.known.lock().is_log_unread {
             match self.halt(&mut process).await {
@@ -225,6 +226,22 @@ impl<H: Host> Supervisor<H> {
         let is_behind = is_watched && self.look_at_etcd().await;
         let actions = self.known.lock().check_course(runs, is_behind);
         self.take(actions, &mut process).await
+    }
+
+    /// For a node that could not read its membership at its start, and has heard of none since. The others may be no better off.
+    async fn recall_membership(&self) {
+        let is_missed = |known: &mut Known| known.has_history && known.membership.members.is_empty();
+        if !self.note(is_missed) {
+            return;
+        }
+        match self.host.saved_membership().await {
+            Ok(saved) => self.note(|known| {
+                if is_missed(known) && !saved.members.is_empty() {
+                    known.membership = saved;
+                }
+            }),
+            Err(error) => self.complain(format!("the voters' membership cannot be read: {error}")),
+        }
     }
 
     /// To be called while no etcd runs. Tells whether none could.

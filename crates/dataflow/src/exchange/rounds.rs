@@ -2,7 +2,8 @@
 //!
 //! An attempt needs all its nodes, and counts only as a whole. Two things bound what a fault costs:
 //!
-//! - While an analyst waits, the nodes are watched, and an attempt is given up half a second after a fault.
+//! - While an analyst waits, the nodes are watched, and an attempt is given up half a second after a fault. Other work waits for a
+//!   silent node about as long as the attempt had run, since that is what a wrong guess would cost.
 //! - A large exchange goes in *rounds*, each of which moves some of the rows, such as those that a few shards of every node give.
 //!   Those then have their copies, so a fault costs only the round that it meets.
 //!
@@ -22,12 +23,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cluster::{Fault, LatencyClass, Shard, StatementId};
 use exact::{Code, Error, Result, Type};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use scheduler::Account;
 use tables::encode;
 use tokio::time::timeout;
 
-use super::grid::Grid;
+use super::grid::{Grid, ONE_HOP_NODES_MAX};
 use super::inbox::AttemptId;
 use super::orders::{Duty, Failure, Order};
 use super::roll::Roll;
@@ -44,6 +47,8 @@ const FULL_DISKS_MAX: u32 = 4;
 /// One for each of two nodes in trouble, and two false alarms. After that the attempts are patient even if an analyst waits,
 /// since the nodes may only be busy.
 const HASTY_FAILURES_MAX: u32 = 4;
+/// The same for work that no analyst waits for.
+const IMPATIENT_FAILURES_MAX: u32 = 2;
 /// A disk or a link that is still at fault is reported again within this time.
 const CONFIRMED_WITHIN: Duration = Duration::from_millis(200);
 /// What a node reads in one round while an analyst waits, in about a quarter of a second.
@@ -176,6 +181,13 @@ impl<E: Exchange> Rounds<E> {
     ) -> Result<E::Report> {
         self.attempt.number += 1;
         let cluster = &self.dataflow.cluster;
+        let may_give_up = self.failures < IMPATIENT_FAILURES_MAX && grid.nodes().len() <= ONE_HOP_NODES_MAX;
+        let silence = |node: String| async move {
+            cluster.lasting_silence(&node).await;
+            Fault::from([node])
+        };
+        let mut silences =
+            FuturesUnordered::from_iter(grid.nodes().iter().filter(|_| may_give_up).cloned().map(silence));
         let order = Order {
             kind: E::KIND.into(),
             statement: StatementId(Account::current().id()),
@@ -191,7 +203,12 @@ impl<E: Exchange> Rounds<E> {
             senders,
         };
         let duty = Duty::<E> { dataflow: self.dataflow.clone(), worker: self.worker.clone(), order, sending };
-        match Box::pin(duty.coordinate()).await {
+        let outcome = tokio::select! {
+            biased;
+            outcome = Box::pin(duty.coordinate()) => outcome,
+            Some(fault) = silences.next() => Err(Failure::Alarm([fault].into())),
+        };
+        match outcome {
             Ok(report) => {
                 self.roll.explain(BTreeSet::new());
                 Ok(report)
