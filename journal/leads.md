@@ -15,8 +15,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - Neither a cancel nor `statement_timeout` stops a portal between two fetches if only other nodes compute for it, since only the session's node knows that it rests.
 - A capture of a `CUBE` of 12 keys with `WHY NOT` leaves its node busy long after it has returned.
 - Above 48 nodes, loads may be refused when a whole zone's disks fill.
-- One cut link made every write at one of its ends take 7 to 17 s. Writes stalled for 31 and 45 s when a loss of packets moved to another zone.
-- An unattended purge may give up after twenty passing errors, and a restored one ignores its saved settings.
+- Writes stalled for 31 and 45 s when a loss of packets moved to another zone.
 
 ## Could be refused
 

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 850 are mended, and 57 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 864 are mended, and 53 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -21,7 +21,6 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
-| [If a firewall closes only a voter's client port, every write takes ten seconds, and health is well](every_write_waits_for_a_voter_whose_port_is_closed.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
@@ -32,12 +31,10 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
 | [A shuffle can take ten seconds to notice a fault](shuffle_takes_ten_seconds_to_notice_a_fault.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
-| [A disk or link that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
-| [Writes crawl while the links between two zones of three lose packets, or a node loses only a few](writes_crawl_between_two_lossy_zones.md) | faults |
+| [Writes are slow beside a node that loses only a few packets, or has a slow link](writes_crawl_beside_a_mild_loss.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
-| [A node that has stepped aside for its lossy links still holds up the writes to a table that its own clients write](writes_wait_for_the_commit_of_a_lossy_node.md) | faults |
 | [After the upgrade from 0.4, a capture over pandas' periods fails with an error that names no remedy](capture_of_pandas_periods_is_not_rerun_after_the_upgrade.md) | refused |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
@@ -118,6 +115,7 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
 | [A clone that once had a schedule loses its answers to the next `PURGE`](purge_refreshes_a_clone_that_was_once_scheduled.md) | A stored field. A scheduled clone stays `unpurged` until it is refreshed. |
 | [A passing read error made a node delete intact files](read_error_deletes_good_files.md) | Quarantine is no longer bounded for files that nothing has replaced. |
+| [`cluster recover` gives up a side unasked, if that was recovered again since its last write](recover_gives_up_a_side_that_was_recovered_twice.md) |  |
 | [`whatif cluster recover` through a minority that is merely cut off takes back what the living majority acknowledged](recover_through_a_cut_off_minority_wins.md) | One node that returns with changes which a recovery has overlooked stops the cluster, until it is stopped or the command is run again. Each transaction has one more condition. A new flag, and a message that earlier versions refuse: upgrade every node before a recovery. |
 | [A recovery destroys all that follows a damaged record in the log that it goes on from](recovery_cuts_off_a_damaged_log.md) |  |
 | [A recovery from a log with a damaged record leaves the voters with different databases](recovery_from_a_cut_log_splits_the_voters.md) | If the log was shorter than 10,000 entries, that voter takes snapshots more often until it next starts. |
@@ -146,6 +144,8 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [The files of a temporary table were not repaired unless the map changed](temporary_files_are_repaired_only_when_the_map_changes.md) | While a write is open, each node that has its files asks their holders about them at every pass. |
 | [After a pause of its node, a session's temporary tables lose their rows, and so do later ones](temporary_tables_lost_after_pause.md) | Such a session must connect again. |
 | [Three lost voters lose the whole cluster, with every file intact](three_lost_voters_lose_the_cluster.md) | A new command, and new messages that a node of 0.2 refuses. Every node must have been upgraded before a recovery. |
+| [A transaction that stays open across `cluster recover --give-up` erases rows of the side that was kept](transaction_from_a_given_up_catalog_erases_later_rows.md) | Open transactions get `40001` after any recovery, also one that has lost nothing. |
+| [A transaction that stays open across a restore undoes it, and erases later rows](transaction_from_before_a_restore_overwrites_it.md) |  |
 | [Two old disks and a laggard forget a load while the two voters that have it are away](two_old_disks_and_two_away.md) | Three voters that have restarted wait for a fourth, or for the operator. |
 | [Two recoveries that begin in one second pass for one](two_recoveries_share_an_epoch.md) |  |
 | [After a recovery that did not finish, the next went on from the same log, though a better one answered](unfinished_recovery_makes_its_log_look_best.md) | An optional field in `voter/memory`. |
@@ -413,6 +413,7 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
 | [`COMPARE SHAPLEY` asked a statement's question only once](shapley_asks_a_statements_question_once.md) | The question of the nth statement runs up to 2ⁿ⁻¹ times. One that `what_if()`'s string has too, word for word, is refused as standing under two scenarios. |
 | [While one lake does not answer, `/metrics` has no capture's lag](silent_lake_hides_every_captures_lag.md) | A scrape takes 3 s while a lake is silent. |
+| [A slow backup sets the time of the latest backup back](slow_backup_sets_the_last_backups_time_back.md) |  |
 | [Some rare spellings were misread or refused](small_misreadings.md) |  |
 | [A few rare inputs were stored otherwise than in PostgreSQL](small_misreadings_of_loads.md) | An array that is sent as text is read once more. |
 | [Several rare spellings were misread or wrongly refused](small_misreadings_of_sql.md) |  |
@@ -651,6 +652,7 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
 | [A capture that is made beside a `PURGE` and a reload has the erased rows](reload_lets_a_capture_bring_back_purged_rows.md) | After a plain `DROP TABLE` such a statement gets `42P01`, where it used to commit a capture without its table. |
 | [`RESET ALL` undoes `SET ROLE`, so a pool's connection gets its login's rights back](reset_all_gives_up_the_role.md) |  |
+| [A purge that is finished after a restore goes by the settings of whoever restores](restored_purge_ignores_its_settings.md) |  |
 | [A backup that falls inside a `PURGE` restores a capture that keeps the erased customer](restored_purge_is_never_finished.md) | A new field in a backup's record. |
 | [A retired node's disk kept the replicated tables, and no `PURGE` reached them](retired_disk_keeps_purged_rows.md) | A retiring node may exit up to 15 s later. Its disk is no longer a fourth copy of the replicated tables. |
 | [A former member of a capture's owner commits `ALTER CAPTURE … ALLOW`, if a refresh came between](retried_alter_capture_forgets_its_rights.md) |  |
@@ -666,6 +668,7 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [A stranger takes 500 MiB of a node with HTTP headers that never end](strangers_http_headers_take_memory.md) | Longer headers get 431. |
 | [An analyst's temporary table fills the disks, whatever their quotas](temporary_table_fills_the_disk.md) | Past 16 MiB, each file of an analyst's asks the nodes for their room. |
 | [Two `GRANT`s of roles at once both succeed, and make a cycle](two_grants_make_a_cycle_of_roles.md) |  |
+| [A purge without its client gives up if others hold the memory for ten seconds](unattended_purge_gives_up_while_others_hold_the_memory.md) |  |
 | [A purge that was finished without its client left no audit line](unattended_purge_leaves_no_audit_line.md) |  |
 | [Whoever may read a view can read the whole table behind it, with a `what_if()` beside the view](view_lends_its_whole_table_beside_what_if.md) | An analyst's scenario collects each statement's names once more. |
 | [A user without the table reads each customer's fee through `lag(fee) OVER (ORDER BY id, fee)`](window_ordered_by_id_and_fee_singles_out_a_customer.md) |  |
@@ -684,6 +687,7 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |
 | [A relay that could not reach its placement group made the whole group seem down](cut_off_relay_hides_its_whole_group.md) | The first broadcast after a node of another group dies waits for its silence twice. |
 | [An emptied node that shared no seed with its cluster waited, and did not say for what](emptied_node_waits_without_a_word.md) |  |
+| [If a firewall closes only a voter's client port, every write takes ten seconds, and health is well](every_write_waits_for_a_voter_whose_port_is_closed.md) | A voter that takes over 150 ms gets up to five more reads for each look at the voters. |
 | [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) |  |
 | [While S3 does not answer, no timeout or cancel stops a `COPY … TO`](export_to_a_silent_store_cannot_be_stopped.md) |  |
 | [One false alarm made a shuffle wait for a stalled disk](false_alarm_brings_back_a_stalled_disk.md) | 200 ms for each fault past the second. |
@@ -714,6 +718,7 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) |  |
 | [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | One more hop on each call to the catalog. |
 | [One damaged inode among a node's segments keeps it from starting](one_bad_inode_keeps_a_node_from_starting.md) |  |
+| [One cut link makes every write at one of its ends take 7 to 17 s](one_cut_link_slows_every_write_at_its_ends.md) | For the seconds until a dead node is marked down, each small request to it is sent three times. |
 | [One full disk stops the schedules of its node's captures, and nothing says so](one_full_disk_stops_schedules_in_silence.md) | Such a capture is 15 s late. One that fails everywhere is tried by up to three nodes, each less and less often. |
 | [One disk of five that is below its reserve has every write that is sent to its node refused with `53100`](one_short_disk_refuses_its_clients_writes.md) | Each job on such a node stages one segment at a time. |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
@@ -747,6 +752,7 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [On a busy cluster, a shuffle could be refused for two full disks](shuffle_refused_for_full_disks_on_a_busy_cluster.md) |  |
 | [A holder that fell silent and then lost its connection is not asked again](silent_holder_is_never_asked_again.md) |  |
 | [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) |  |
+| [A disk that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | A disk that spills or another program keep busy can pass for slow. One that still moves a megabyte a second passes for busy. |
 | [A voter that needs over 20 s to catch up is begun again for ever](slow_learner_never_votes.md) |  |
 | [A cluster on small disks that it has filled itself never starts again](small_full_disks_never_start_again.md) |  |
 | [A sound node took itself for cut off when half of a small cluster's disks stalled, and gave the catalog's lead away](sound_node_hands_the_lead_to_a_stalled_one.md) | A leader that is really cut off from just one or two nodes, which are most of its group, keeps the lead. |
@@ -761,6 +767,7 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [A test could take a port's probe for its node, and fail](tests_probe_ports_by_listening.md) |  |
 | [Three full disks in two placement groups have a shuffle refused](three_full_disks_in_two_groups_refuse_a_shuffle.md) |  |
 | [After a restart of all nodes, two that are short of disk keep the catalog down](two_short_disks_keep_the_catalog_down.md) |  |
+| [One failed read of `voter/membership` on every node keeps a cluster down, without a word](unread_membership_keeps_a_cluster_from_starting.md) |  |
 | [A version that a transaction held and had yet to read was neither repaired nor counted](unread_version_is_not_repaired.md) | A node reads manifests that its transactions may never need. While it holds one that is lost, each pass and audit takes a second longer. |
 | [A manifest whose copies gave read errors was called lost](unreadable_manifest_is_called_lost.md) | A new request. An older node refuses it, so nothing is called lost until all are upgraded. A manifest whose last file can never be read again stops listings and `DROP`, on a lone node too, until an operator deletes that file. |
 | [Nodes that were upgraded together logged that their sound catalog is damaged](upgrade_logs_that_the_catalog_is_damaged.md) |  |
@@ -773,7 +780,9 @@ Each has a page: how it showed, its cause, its fix and its test. 850 are mended,
 | [A purge that waits for room stops the schedules of the captures that it has already refreshed](waiting_purge_stops_other_captures_schedules.md) |  |
 | [Two seeds that were lost never get back into the cluster on empty disks](wiped_seeds_never_rejoin.md) |  |
 | [While a zone drops 30% of its packets, a write takes about 10 s](writes_crawl_beside_a_lossy_zone.md) | Each node makes 13 small calls a second. A node whose links alone are saturated for long can pass for lossy. |
+| [Writes crawl while the links between two zones of three lose packets](writes_crawl_between_two_lossy_zones.md) | Links between two zones that are saturated for long can pass for lossy. |
 | [Writes stall while a zone drops half its packets](writes_stall_beside_a_lossy_zone.md) |  |
+| [A node that has stepped aside for its lossy links still holds up the writes to a table that its own clients write](writes_wait_for_the_commit_of_a_lossy_node.md) | A write through a limping node can keep losing to other nodes' writes to its table, and then gets `40001`. |
 
 ## Mended: refused wrongly
 

@@ -1,6 +1,6 @@
 # If a firewall closes only a voter's client port, every write takes ten seconds, and health is well
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the mends of the cluster
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the mends of the cluster
 
 **Cause.** `Supervisor::sight` takes a node's word that its voter works, while `is_at_strength` asks each etcd itself.
 
-**Fix.** None tried. The leader should also ask each voter's etcd, without replacing those that are only slow.
+**Fix.** Such a voter does vote, so it keeps its seat. A writer that gets no answer from it [asks it through other nodes](../who-can-do-the-job.md).
 
-**Way round.** Open the port, or stop that node.
+**Test.** `no_write_waits_for_voters_behind_closed_ports_or_cut_links` in `simulation/voting.rs`.
 
-**Test.** `bugs/open/faults/every_write_waits_for_a_voter_whose_port_is_closed.py`.
-
-**Cost.** None.
+**Cost.** A voter that takes over 150 ms gets up to five more reads for each look at the voters.

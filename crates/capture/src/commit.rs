@@ -260,6 +260,7 @@ impl Publishing for Commit<'_> {
     }
 
     async fn let_through(&self) -> Result<Grounds> {
+        self.call.transaction.check_history().await?;
         let grounds = self.call.check_rights_again().await?;
         self.call.interrupt.pass_point_of_no_return().map(|()| grounds)
     }
@@ -274,6 +275,7 @@ pub(crate) async fn amend(call: &Call, old: &Entry, change: impl Fn(&mut Entry) 
         let mut entry = still_owned(call, old, current.as_ref().map(|it| &*it.entry))?.clone();
         change(&mut entry)?;
         let mut decision = Decision::of(name, entry.manifest(&current)?);
+        call.transaction.check_history().await?;
         call.check_rights_again().await?.add_to(&mut decision);
         call.interrupt.pass_point_of_no_return().map(|()| decision)
     };

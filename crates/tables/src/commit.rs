@@ -133,6 +133,7 @@ impl Transaction {
         let id = write.id();
         let decide = async |now: Names| {
             statement.begin_attempt(id, &at_stake).await;
+            self.check_history().await.map_err(to_cluster)?;
             let keeps = kept.iter().flatten().map(|name| (name.clone(), Change::Keep)).collect();
             let decision =
                 Decision { changes: keeps, keeps_all: kept.is_none(), promises_only_new: true, ..Decision::default() };

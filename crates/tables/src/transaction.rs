@@ -78,6 +78,11 @@ impl Savepoint {
     }
 }
 
+fn of_another_history() -> exact::Error {
+    let message = "could not serialize access: the cluster was restored or recovered since the transaction began";
+    exact::Error::new(crate::CONFLICT, message).with_hint("Nothing was changed. It is safe to try again.")
+}
+
 impl Transaction {
     /// Costs nothing until it is used.
     pub fn new(cluster: Cluster, user: &str, temporary: Arc<Temporary>) -> Transaction {
@@ -244,7 +249,15 @@ impl Transaction {
             if names.may_lag() { Box::pin(self.cluster.fresh_names(|_| false)).await } else { Ok(names) }
         };
         let snapshot = self.snapshot.get_or_try_init(|| take().map_ok(Mutex::new)).await;
-        Ok(snapshot.map_err(from_cluster)?.lock().clone())
+        let snapshot = snapshot.map_err(from_cluster)?.lock().clone();
+        if self.is_block && snapshot.precede_a_recovery() { Err(of_another_history()) } else { Ok(snapshot) }
+    }
+
+    /// To be called in each attempt to commit what was made from the snapshot. A merge takes that for the ancestor of what there is.
+    pub async fn check_history(&self) -> Result<()> {
+        let Some(snapshot) = self.snapshot.get() else { return Ok(()) };
+        let now = self.cluster.names(|_| false).await.map_err(from_cluster)?;
+        if now.descend_from(&snapshot.lock()) { Ok(()) } else { Err(of_another_history()) }
     }
 
     /// For a long statement that is the transaction's last, and will look up no other names than these. Without it, nothing

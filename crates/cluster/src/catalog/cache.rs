@@ -45,6 +45,8 @@ pub(super) struct Cache {
     /// What the next heartbeat will say.
     pub fitness: Fitness,
     pub recoveries: u64,
+    /// See [`super::record::EPOCH`].
+    pub epoch: u64,
     /// From before a heartbeat that waives the lease is sent, until one that does not has come back.
     pub is_waived: bool,
 }
@@ -82,6 +84,7 @@ pub(crate) struct Consistent {
     /// The keys of the names that may have been changed already, though their writers have yet to be told so. None of
     /// them was wanted. Each is with whether it is to have a value.
     pub lagging: Vec<(String, bool)>,
+    pub epoch: u64,
 }
 
 #[derive(Clone)]
@@ -150,7 +153,13 @@ impl Cache {
             doubt: self.doubts(known).then(Arc::default),
         });
         let being_written = state.writes.values().flat_map(|write| write.record.keys()).collect();
-        Consistent { bindings: bindings.clone(), proposed: proposed.collect(), being_written, lagging }
+        Consistent {
+            bindings: bindings.clone(),
+            proposed: proposed.collect(),
+            being_written,
+            lagging,
+            epoch: self.epoch,
+        }
     }
 
     /// `None` once the catalog has had time to forget what the view has.

@@ -170,6 +170,11 @@ impl CatalogClient {
         cache.is_waived && !cache.view.is_up()
     }
 
+    /// The [`record::EPOCH`] of the view.
+    pub fn viewed_epoch(&self) -> u64 {
+        self.cache.lock().epoch
+    }
+
     pub fn controller_seen(&self) -> Option<ControllerSeen> {
         self.cache.lock().controller.clone()
     }
@@ -393,6 +398,7 @@ impl CatalogClient {
     fn adopt(&self, view: View, began: Moment, outcome: &Outcome) -> Result<()> {
         let address = outcome.get(record::CONTROLLER)?;
         let stamp = outcome.stamp(record::CONTROLLER);
+        let epoch = outcome.get(record::EPOCH)?.unwrap_or(0);
         let now = Instant::now();
         let mut cache = self.cache.lock();
         if view.revision < cache.view.revision {
@@ -413,7 +419,7 @@ impl CatalogClient {
         }
         cache.sightings.note(view.revision);
         cache.renewed = Some(began);
-        cache.recoveries = outcome.recoveries();
+        (cache.recoveries, cache.epoch) = (outcome.recoveries(), epoch);
         if view.me.is_some() {
             self.context.standing.lock().member = view.me;
         }

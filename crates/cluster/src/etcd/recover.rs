@@ -211,15 +211,16 @@ impl Voter {
             let known = self.known.lock();
             let follows = membership.history.epoch;
             let mut settled = membership.history.settled.clone();
+            settled.extend(logs[&from].own.epoch, logs[&from].end);
+            let kept = settled.clone();
             let mut latest = secured.map_or(0, |mark| mark.epoch).max(follows);
             for (_, opponent) in known.opponents() {
                 settled = settled.with(&opponent.settled);
                 latest = latest.max(opponent.epoch);
             }
-            settled.extend(logs[&from].own.epoch, logs[&from].end);
             let mut told = known.told.clone();
             secured.iter().chain(&known.memory.secured).for_each(|mark| told.extend(mark.epoch, mark.end()));
-            if !settled.cover_all(&told) {
+            if !kept.cover_all(&told) {
                 changes = Changes::SomeLost;
             }
             Recovery { follows, epoch: new_epoch(latest), settled: settled.with(&told), has_fallback }

@@ -43,11 +43,30 @@ impl Manifests {
     }
 }
 
+fn last_restore_key() -> String {
+    [record::VALUES, Names::LAST_RESTORE].concat()
+}
+
 fn on_keys(is_wanted: impl Fn(&str) -> bool) -> impl Fn(&str) -> bool {
     move |key| key.strip_prefix(record::NAMES).is_some_and(&is_wanted)
 }
 
 impl Names {
+    /// The key of a value that each restore changes.
+    pub const LAST_RESTORE: &str = "last_restore";
+
+    /// Whether these have come of the `earlier` ones by commits that each built on the one before. A recovery or a restore takes
+    /// names back, after which the same ids and version numbers stand for other rows.
+    pub fn descend_from(&self, earlier: &Names) -> bool {
+        let last_restore = |names: &Names| names.keys.bindings.get(&last_restore_key()).map(|it| it.value.clone());
+        self.keys.epoch == earlier.keys.epoch && last_restore(self) == last_restore(earlier)
+    }
+
+    /// Whether this node knows of a recovery since, which may have given them up. No I/O.
+    pub fn precede_a_recovery(&self) -> bool {
+        self.keys.epoch != self.manifests.catalog.viewed_epoch()
+    }
+
     /// What a name stood for. No I/O, unless this node has yet to read the manifest, or the name was in doubt. Then it
     /// waits for that to be settled. A change that turns out to be made counts as made before this instant: others may
     /// have seen it by then, and no later change can have depended on what it replaces.
@@ -125,7 +144,7 @@ impl Names {
 
     /// Lets go of all names but these, so that what they list can be collected. To get another is then an error.
     pub fn only(&self, names: &[&str]) -> Names {
-        let wanted = Vec::from_iter(names.iter().map(|name| record::name_key(name)));
+        let wanted = Vec::from_iter(names.iter().map(|name| record::name_key(name)).chain([last_restore_key()]));
         let kept = wanted.iter().filter_map(|key| self.keys.bindings.get_key_value(key));
         let bindings = Arc::new(kept.map(|(key, binding)| (key.clone(), binding.clone())).collect());
         let mut keys = Consistent { bindings, ..self.keys.clone() };

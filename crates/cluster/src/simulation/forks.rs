@@ -161,3 +161,15 @@ async fn a_manifest_is_lost_once_every_member_lacks_it_or_has_been_given_up() {
     world.mend();
     timeout(MINUTE, healthy(&world)).await.expect("the cluster heals");
 }
+
+#[tokio::test(start_paused = true)]
+async fn nothing_descends_from_the_names_of_before_a_recovery() {
+    let world = five_nodes().await;
+    let node = node(&world, 0);
+    let names = async || node.manifests.fresh_names(|_| true).await.unwrap().1;
+    let before = names().await.only(&[]);
+    set(&world, 1, "key", 1).await;
+    assert!(names().await.descend_from(&before) && !before.precede_a_recovery());
+    world.catalog.lock().run(&Transaction::default().put(record::EPOCH, &7_u64)).unwrap();
+    assert!(!names().await.descend_from(&before) && before.precede_a_recovery());
+}

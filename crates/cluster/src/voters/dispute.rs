@@ -24,6 +24,12 @@ use crate::{Error, Result};
 /// Nodes without a leader keep calling on each other, so one that has been silent for so long is off.
 const DISPUTED_FOR: Duration = CALLED_WITHIN.saturating_mul(2);
 
+/// Whether a side with this history and this latest mark may have acknowledged changes that the `other` lacks. It may have been
+/// recovered again since it did.
+fn has_something_to_lose(side: &History, mark: Option<Mark>, other: &History) -> bool {
+    other.overlooks(mark) || mark.is_some_and(|mark| mark.epoch >= side.epoch || other.lacks(mark, 0))
+}
+
 impl Known {
     /// The opponent that a node with this history and this mark is, if any.
     pub fn opposed_by(&self, theirs: &History, secured: Option<Mark>) -> Option<Opponent> {
@@ -33,7 +39,8 @@ impl Known {
             met: Instant::now(),
             epoch: later.epoch,
             settled: later.settled.clone(),
-            has_acknowledged: secured.is_some_and(|mark| mark.epoch >= theirs.epoch),
+            history: theirs.clone(),
+            has_acknowledged: has_something_to_lose(theirs, secured, ours),
         })
     }
 
@@ -70,9 +77,11 @@ impl Known {
             let mistake = || Error::Invalid(format!("this node is not in dispute with {given_up}"));
             return if is_opponent { Ok(None) } else { Err(mistake()) };
         }
+        let (ours, mark) = (&self.membership.history, self.memory.secured.max(self.heard));
+        let may_lose = self.opponents().any(|(_, opponent)| has_something_to_lose(ours, mark, &opponent.history));
         match self.opponents().find(|(_, opponent)| opponent.has_acknowledged) {
             None => Ok(None),
-            Some((address, _)) if self.latest_mark().is_none() => Ok(Some(address.clone())),
+            Some((address, _)) if !may_lose => Ok(Some(address.clone())),
             Some((address, _)) => Err(Error::Invalid(format!(
                 "this node and {address} have two catalogs, and each may have acknowledged changes that the other lacks. \
                  To keep this node's, add `--give-up {address}`. To keep the other, run the command `--via {address}`"
@@ -144,6 +153,30 @@ mod tests {
         assert_eq!(known.check_for_dispute_beside_leader(), Ok(()));
         known.hear("witness", None, membership(0, &[]), mark(0, 2, 91), false);
         assert!(known.check_for_dispute_beside_leader().unwrap_err().to_string().contains("stop witness"));
+    }
+
+    #[test]
+    fn a_side_is_given_up_only_by_name_though_it_was_recovered_since_its_last_change() {
+        let never_recovered = (membership(0, &[]), mark(0, 2, 120));
+        let recovered_once = (membership(7, &[(0, 90)]), mark(7, 2, 95));
+        let recovered_twice = (membership(8, &[(0, 90), (7, 95)]), mark(7, 2, 95));
+        let recovered_late = (membership(9, &[(0, 120)]), mark(0, 2, 120));
+        for (one, other) in [
+            (&recovered_twice, &never_recovered),
+            (&recovered_once, &recovered_late),
+            (&recovered_twice, &recovered_late),
+        ] {
+            for ((ours, own_mark), (theirs, their_mark)) in [(one, other), (other, one)] {
+                let mut known = knowing(ours.clone(), *own_mark);
+                known.hear("other", None, theirs.clone(), *their_mark, false);
+                assert!(
+                    known.side_to_keep(None).is_err(),
+                    "epoch {} beside {}",
+                    ours.history.epoch,
+                    theirs.history.epoch
+                );
+            }
+        }
     }
 
     #[test]

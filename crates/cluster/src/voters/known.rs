@@ -127,7 +127,9 @@ pub(crate) struct Opponent {
     pub epoch: u64,
     /// What that has settled.
     pub settled: Extents,
-    /// Whether its side may have acknowledged changes in the epoch that it has.
+    /// That of its side.
+    pub history: History,
+    /// Whether its side may have acknowledged changes that this one lacks.
     pub has_acknowledged: bool,
 }
 

@@ -34,7 +34,7 @@ use crate::loader::Loader;
 /// The value that has the instant of the latest backup.
 const LAST_BACKUP: &str = "last_backup";
 /// The values that each cluster has for itself. With the first, whoever restores can still sign in.
-const OWN_VALUES: [&str; 3] = ["user/whatif", "time_zones", LAST_BACKUP];
+const OWN_VALUES: [&str; 4] = ["user/whatif", "time_zones", LAST_BACKUP, Names::LAST_RESTORE];
 /// How often a backup goes over its files, of which the last time must find them all.
 const PASSES_MAX: usize = 4;
 /// By how much `taken_at` may be early.
@@ -79,11 +79,24 @@ pub async fn back_up(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
     let added = adding.await;
     archive.unmark(&mark).await;
     let (number, backup, new_bytes) = added?;
-    if let Err(error) = cluster.update_value(LAST_BACKUP, None, |_, _| Ok(Some(encode(&backup.taken_at)))).await {
+    let noting = cluster.update_value(LAST_BACKUP, None, |noted, _| {
+        let noted = noted.and_then(|noted| decode(&noted[..]).ok());
+        Ok(Some(encode(&latest(noted, backup.taken_at, now_in_microseconds()))))
+    });
+    if let Err(error) = noting.await {
         call.notice(format!("the backup is whole, but the metrics may not show it: {error}"));
     }
     let row = [number, backup.bytes, new_bytes].map(|count| Value::Int(count as i64));
     Ok(Rows { tag: Some("BACKUP"), ..Rows::of_values(made_fields(), &[row.into()]) })
+}
+
+fn now_in_microseconds() -> i64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+}
+
+/// A later backup may have ended first. An instant in the future is from a clock that was wrong, and must not stay.
+fn latest(noted: Option<i64>, taken_at: i64, now: i64) -> i64 {
+    noted.filter(|noted| (taken_at..=now).contains(noted)).unwrap_or(taken_at)
 }
 
 /// Gives the archive all that a backup needs. Also tells how many bytes it lacked.
@@ -155,7 +168,7 @@ async fn save(call: &Call, loader: &Loader, archive: &Archive, path: &str, mark:
 async fn timed_snapshot(cluster: &Cluster) -> Result<(Names, BTreeSet<Bytes>, i64)> {
     let mut allowed = SNAPSHOT_WITHIN;
     loop {
-        let (began, taken_at) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
+        let (began, taken_at) = (Instant::now(), now_in_microseconds());
         let (snapshot, notes) = cluster.fresh_names_and_notes().await.map_err(from_cluster)?;
         if began.elapsed() <= allowed {
             return Ok((snapshot, notes, taken_at));
@@ -279,4 +292,14 @@ async fn stage(
         changes.insert(name.clone(), listing.manifest([])?);
     }
     Ok((changes, staged))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_backup_leaves_a_later_ones_instant_but_none_in_the_future() {
+        assert_eq!([None, Some(5), Some(15), Some(99)].map(|noted| latest(noted, 10, 20)), [10, 10, 15, 10]);
+    }
 }

@@ -51,6 +51,8 @@ pub(super) async fn publish(
     values: &Values,
 ) -> Result<()> {
     changes.entry(PUBLIC.into()).or_insert(Change::Remove);
+    let stamp = Values::from([(Names::LAST_RESTORE.to_owned(), encode(&write.id()))]);
+    let values = &Values::from_iter(values.clone().into_iter().chain(stamp.clone()));
     let first = |changes: &BTreeMap<String, Change>, set: &Values, now: &Names| {
         check_empty(now, values)?;
         Ok(Decision { changes: changes.clone(), values: set.clone(), keeps_all: true, ..Decision::default() })
@@ -66,7 +68,7 @@ pub(super) async fn publish(
     }
 
     let (own, marking) = (write.id(), [(UNFINISHED_RESTORE.to_owned(), holding_all(call, &changes))].into());
-    commit(call, write, staged, None, |now, _| first(&marking, &Values::new(), now)).await?;
+    commit(call, write, staged, None, |now, _| first(&marking, &stamp, now)).await?;
     let mut lots = Vec::from_iter(lots.iter().map(|lot| {
         let names =
             lot.iter().filter(|(_, value)| value.is_none()).map(|&(name, _)| (name.clone(), changes[name].clone()));

@@ -396,3 +396,21 @@ async fn a_statement_that_starts_again_has_its_rights_checked_again() {
     let (outcomes, attempts) = overlapped(&node, ann, ALLOW, "REFRESH CAPTURE s.c").await;
     assert_eq!((outcomes.join(" "), attempts), ("42501 done".to_owned(), 2));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_that_was_begun_before_a_restore_is_merged_with_what_that_brings() {
+    let archive = tempfile::tempdir().unwrap();
+    let node = Node::start_with(|options| options.backup_folders.push(archive.path().into())).await;
+    let (mut ann, mut bob, archive) = (client(&node), client(&node), archive.path().display());
+    let restore = format!("DROP SCHEMA s CASCADE; RESTORE FROM '{archive}'; INSERT INTO s.t VALUES (4)");
+    ann.run(&format!("{SET_UP}; BACKUP TO '{archive}'")).await;
+    for write in ["UPDATE s.t SET a = a + 1", "INSERT INTO s.t VALUES (8)"] {
+        bob.run("DELETE FROM s.t WHERE a = 2; BEGIN; TABLE s.t").await;
+        ann.script(&restore).await.unwrap();
+        bob.run(write).await;
+        assert_eq!(bob.code("COMMIT").await, "40001", "{write}");
+    }
+    ann.run("INSERT INTO s.t VALUES (8)").await;
+    assert_eq!(overlapped(&node, client(&node), "REFRESH CAPTURE s.c", &restore).await.0, ["done"; 2]);
+    assert_eq!(ann.run("TABLE s.c").await, "7");
+}
