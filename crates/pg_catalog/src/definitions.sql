@@ -75,6 +75,9 @@ SELECT id AS oid, name AS rolname, is_administrator AS rolsuper, true AS rolinhe
 FROM given.roles WHERE is_listed;
 CREATE VIEW pg_catalog.pg_auth_members AS
 SELECT role AS roleid, member, 10 AS grantor, has_admin_option AS admin_option FROM given.members;
+CREATE VIEW pg_catalog.pg_group AS
+SELECT name AS groname, id AS grosysid, ARRAY(SELECT member FROM given.members WHERE role = id) AS grolist
+FROM given.roles WHERE is_listed AND NOT can_sign_in;
 CREATE VIEW pg_catalog.pg_user AS
 SELECT name AS usename, id AS usesysid, is_administrator AS usesuper, '********' AS passwd FROM given.roles WHERE can_sign_in;
 
@@ -154,8 +157,26 @@ CREATE VIEW information_schema.table_privileges AS
 SELECT grantor, grantee, current_database() AS table_catalog, schema_name AS table_schema,
        name AS table_name, privilege AS privilege_type, CASE WHEN is_grantable THEN 'YES' ELSE 'NO' END AS is_grantable,
        CASE privilege WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
-FROM given.grants JOIN given.relations ON id = relation;
-CREATE VIEW information_schema.role_table_grants AS SELECT * FROM information_schema.table_privileges;
+FROM given.grants JOIN given.relations ON id = relation
+WHERE grantee = 'PUBLIC' OR grantee IN (SELECT role_name FROM information_schema.enabled_roles)
+   OR grantor IN (SELECT role_name FROM information_schema.enabled_roles);
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM information_schema.table_privileges
+WHERE grantee <> 'PUBLIC' OR grantor IN (SELECT role_name FROM information_schema.enabled_roles);
+CREATE VIEW information_schema.column_privileges AS
+SELECT grantor, grantee, p.table_catalog, table_schema, table_name, column_name, privilege_type, is_grantable
+FROM information_schema.table_privileges p JOIN information_schema.columns c USING (table_schema, table_name)
+WHERE privilege_type IN ('SELECT', 'INSERT', 'UPDATE');
+CREATE VIEW information_schema.role_column_grants AS
+SELECT * FROM information_schema.column_privileges
+WHERE grantee <> 'PUBLIC' OR grantor IN (SELECT role_name FROM information_schema.enabled_roles);
+
+CREATE VIEW information_schema.enabled_roles AS SELECT name AS role_name FROM given.roles WHERE pg_has_role(id, 'USAGE');
+CREATE VIEW information_schema.applicable_roles AS
+SELECT m.name AS grantee, r.name AS role_name, CASE WHEN has_admin_option THEN 'YES' ELSE 'NO' END AS is_grantable
+FROM given.members JOIN given.roles m ON m.id = member JOIN given.roles r ON r.id = role WHERE pg_has_role(member, 'USAGE');
+CREATE VIEW information_schema.administrable_role_authorizations AS
+SELECT * FROM information_schema.applicable_roles WHERE is_grantable = 'YES';
 
 -- The session
 

@@ -17,7 +17,9 @@ impl Given {
         let relations = listing.relations.values().chain(listing.hidden.values()).map(|it| (it.id, it.entry()));
         let mut objects = relations.chain(listing.schemas.values().map(|schema| (schema.id, schema.entry.as_ref())));
         let Some((_, entry)) = objects.find(|(id, _)| *id == object) else {
-            return self.user_with_id(object).map_or(Value::Null, |it| Value::Bool(user.can_act_as(&it.reference())));
+            return self
+                .user_with_id(object)
+                .map_or(Value::Null, |it| Value::Bool(self.has_role(&user, &it, privileges)));
         };
         let has = |asked: &str| {
             let (name, passes_on) = asked.strip_suffix(" WITH GRANT OPTION").map_or((asked, false), |it| (it, true));
@@ -30,6 +32,13 @@ impl Given {
                     .is_some_and(|it| user.may(*it, entry) && (!passes_on || options.any(|by| by.privilege == *it)))
         };
         Value::Bool(privileges.to_uppercase().split(',').map(str::trim).any(has))
+    }
+
+    fn has_role(&self, user: &User, role: &User, privileges: &str) -> bool {
+        let mut own = self.around.role_named(&user.name).into_iter().flat_map(|it| &it.member_of);
+        let may_pass_on = user.is_administrator() || own.any(|(name, has_option)| *name == role.name && *has_option);
+        let needs_option = privileges.to_uppercase().split(',').all(|asked| asked.trim().ends_with(" OPTION"));
+        user.can_act_as(&role.reference()) && (may_pass_on || !needs_option)
     }
 
     fn user_with_id(&self, id: i64) -> Option<User> {

@@ -115,6 +115,32 @@ fn an_owner_needs_usage_of_the_schema_to_name_what_is_in_it() {
 }
 
 #[test]
+fn roles_and_privileges_are_listed_as_in_postgresql() {
+    let mut both = Both::start();
+    both.execute("GRANT staff TO bob WITH ADMIN OPTION; CREATE TABLE t (a integer, b integer)");
+    both.execute("GRANT SELECT ON t TO staff; GRANT INSERT, DELETE ON t TO PUBLIC; GRANT UPDATE ON t TO cy");
+    for role in ROLES {
+        both.execute(&format!("SET ROLE {role}"));
+        for query in [
+            "pg_has_role('staff', 'MEMBER WITH ADMIN OPTION'), pg_has_role('staff', 'usage with grant option, member')",
+            "role_name, 0 FROM information_schema.enabled_roles",
+            "* FROM information_schema.applicable_roles",
+            "* FROM information_schema.administrable_role_authorizations",
+            "grantee, privilege_type FROM information_schema.table_privileges WHERE table_name = 't'",
+            "grantee, privilege_type FROM information_schema.role_table_grants WHERE table_name = 't'",
+            "privilege_type, column_name FROM information_schema.column_privileges WHERE table_name = 't'",
+            "privilege_type, column_name FROM information_schema.role_column_grants WHERE table_name = 't'",
+            "groname, array_length(grolist, 1) FROM pg_group WHERE groname = 'staff'",
+        ] {
+            let rows = |connection: &mut Connection| connection.execute(&format!("SELECT {query}")).unwrap().rows;
+            let [ours, theirs] = both.connections.each_mut().map(rows).map(std::collections::BTreeSet::from_iter);
+            assert_eq!(ours, theirs, "{query}, for {role}");
+        }
+        both.execute("RESET ROLE");
+    }
+}
+
+#[test]
 fn a_change_of_memberships_is_whole_or_absent() {
     let mut service = Service::start(WHATIF, 1).unwrap();
     let roles = "CREATE ROLE staff; CREATE ROLE ann IN ROLE staff; CREATE ROLE bob IN ROLE staff";
