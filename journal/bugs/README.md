@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 865 are mended, and 53 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 866 are mended, and 53 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -827,6 +827,7 @@ Each has a page: how it showed, its cause, its fix and its test. 865 are mended,
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [A flag from an outer join had a new table refused](flag_of_an_outer_join_refuses_a_new_table.md) |  |
 | [A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`](grant_fails_a_running_refresh.md) |  |
+| [A `GRANT` is refused whole if its sender may pass on only a part](grant_is_refused_whole_for_one_privilege.md) |  |
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | None. Overlapping bands with different factors are still refused, since the choice among them goes by the hidden value. |
 | [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`](grantor_cannot_say_all.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |

@@ -124,12 +124,12 @@ async fn change_privileges(call: &Call, change: &PrivilegeChange) -> Result<()> 
     if change.grant_option && !change.is_revoke && grantees.contains(&None) {
         return Err(Error::new(BAD_GRANT, "grant options can only be granted to roles"));
     }
-    let granting = Granting { call, change, grantees };
+    let (mut granting, mut entries) = (Granting { call, change, grantees, grants_some: false }, vec![]);
     let schema = |name: &Name| Object { kind: Kind::Schema, name: name.clone() };
     match &change.on {
         Granted::Objects(objects) => {
             for object in objects {
-                granting.on(&find(call, object).await?).await?;
+                entries.push(find(call, object).await?);
             }
         }
         Granted::AllIn { kind, schemas } => {
@@ -140,7 +140,7 @@ async fn change_privileges(call: &Call, change: &PrivilegeChange) -> Result<()> 
                     let is_meant = entry.kind() == *kind
                         || (*kind == Kind::Table && matches!(entry.kind(), Kind::View | Kind::Capture));
                     if is_meant && schema_entry_of(&entry.table.name) == schema.table.name {
-                        granting.on(&entry).await?;
+                        entries.push(entry);
                     }
                 }
             }
@@ -155,6 +155,13 @@ async fn change_privileges(call: &Call, change: &PrivilegeChange) -> Result<()> 
             }
         }
     }
+    for entry in entries.iter().filter(|_| !change.is_revoke) {
+        let is_passed_on = |privilege| granting.roles(entry).iter().any(|role| may_pass_on(entry, role, privilege));
+        granting.grants_some |= granting.privileges(entry.kind())?.into_iter().any(is_passed_on);
+    }
+    for entry in &entries {
+        granting.on(entry).await?;
+    }
     Ok(())
 }
 
@@ -164,12 +171,19 @@ struct Granting<'a> {
     change: &'a PrivilegeChange,
     /// Absent for `PUBLIC`.
     grantees: Vec<Option<User>>,
+    /// Whether it is a `GRANT` of which the user may pass on anything. The rest is then left out, as in PostgreSQL.
+    grants_some: bool,
+}
+
+fn may_pass_on(entry: &Entry, role: &RoleRef, privilege: Privilege) -> bool {
+    let is_option = |it: &Grant| it.is_grantable && it.privilege == privilege && it.grantee.as_ref() == Some(role);
+    *role == entry.owner || entry.annotations.grants.0.iter().any(is_option)
 }
 
 impl Granting<'_> {
     async fn on(&self, old: &Arc<Entry>) -> Result<()> {
-        let privileges = self.privileges(old.kind())?;
-        if privileges.is_empty() {
+        let grantors = self.grantors(old, self.privileges(old.kind())?).await?;
+        if grantors.is_empty() {
             return Ok(());
         }
         let mut entry = Entry::clone(old);
@@ -177,7 +191,7 @@ impl Granting<'_> {
         self.forget_dropped_roles(grants).await?;
         // Format 2 kept the grantor of what an owner had passed on before she was that.
         grants.absorb_into_owner(&old.owner);
-        for (privilege, grantor) in self.grantors(old, privileges).await? {
+        for (privilege, grantor) in grantors {
             self.check_no_circle(grants, privilege, grantor.as_ref())?;
             self.apply(grants, privilege, grantor);
         }
@@ -270,6 +284,15 @@ impl Granting<'_> {
         Ok(privileges)
     }
 
+    /// Those on whose options the user may act.
+    fn roles(&self, entry: &Entry) -> Vec<RoleRef> {
+        let Call { user, .. } = self.call;
+        match user.is_administrator() || is_temporary(&entry.table.name) {
+            true => vec![entry.owner.clone()],
+            false => [&[user.reference()], &user.groups[..]].concat(),
+        }
+    }
+
     /// Each privilege with the role whose grant option the user acts on, which is absent for the owner. As in PostgreSQL, that is
     /// the first of their roles among those with the most options, and `ALL` means all that it may pass on.
     async fn grantors(
@@ -278,22 +301,21 @@ impl Granting<'_> {
         mut wanted: Vec<Privilege>,
     ) -> Result<Vec<(Privilege, Option<RoleRef>)>> {
         let Call { user, .. } = self.call;
-        let may_pass_on = |role: &RoleRef, privilege: Privilege| {
-            let is_option =
-                |it: &Grant| it.is_grantable && it.privilege == privilege && it.grantee.as_ref() == Some(role);
-            *role == entry.owner || entry.annotations.grants.0.iter().any(is_option)
-        };
-        let mut roles = match user.is_administrator() || is_temporary(&entry.table.name) {
-            true => vec![entry.owner.clone()],
-            false => [&[user.reference()], &user.groups[..]].concat(),
-        };
+        let may_pass_on = |role: &RoleRef, privilege| may_pass_on(entry, role, privilege);
+        let mut roles = self.roles(entry);
         roles.sort_by_key(|role| wanted.iter().filter(|privilege| !may_pass_on(role, **privilege)).count());
         if self.change.privileges.is_empty() && wanted.iter().any(|privilege| may_pass_on(&roles[0], *privilege)) {
             wanted.retain(|privilege| may_pass_on(&roles[0], *privilege));
         }
         let mut grantors = vec![];
         for privilege in wanted {
-            let role = roles.iter().find(|role| may_pass_on(role, privilege)).filter(|role| **role != entry.owner);
+            let role = roles.iter().find(|role| may_pass_on(role, privilege));
+            if role.is_none() && self.grants_some && user.may_see(entry) {
+                let name = entry.table.name.trim_end_matches('.');
+                self.call.notice(format!("{privilege} was not granted on \"{name}\", for lack of the grant option"));
+                continue;
+            }
+            let role = role.filter(|role| **role != entry.owner);
             if role.is_none() {
                 self.call.require(user, None, entry).await?;
             }

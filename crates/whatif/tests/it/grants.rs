@@ -141,6 +141,20 @@ fn roles_and_privileges_are_listed_as_in_postgresql() {
 }
 
 #[test]
+fn a_grant_passes_on_what_its_sender_may() {
+    let mut both = Both::start();
+    both.execute("CREATE TABLE t (a integer); CREATE TABLE seen (a integer); CREATE TABLE unseen (a integer)");
+    both.execute("GRANT SELECT ON t TO ann WITH GRANT OPTION; GRANT SELECT, INSERT ON t, seen TO ann");
+    for sql in ["GRANT SELECT ON t, unseen TO cy", "GRANT SELECT, INSERT ON seen, t TO bob"] {
+        let ([ours, theirs], [our_readers, their_readers]) = (both.run_as("ann", sql), both.readers());
+        assert_eq!((ours, our_readers), (theirs, their_readers), "{sql}");
+    }
+    for sql in ["TABLE seen", "INSERT INTO t VALUES (1)"] {
+        assert!(both.run_as("bob", sql).iter().all(Option::is_some), "{sql}");
+    }
+}
+
+#[test]
 fn a_change_of_memberships_is_whole_or_absent() {
     let mut service = Service::start(WHATIF, 1).unwrap();
     let roles = "CREATE ROLE staff; CREATE ROLE ann IN ROLE staff; CREATE ROLE bob IN ROLE staff";
