@@ -1,6 +1,6 @@
 # After the upgrade from 0.4, a capture over pandas' periods fails with an error that names no remedy
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of upgrades
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of upgrades
 
 **Cause.** Its pin has the `bigint` that 0.4 took a period for. The migration reads no file, and so does not mark the pin.
 
-**Fix.** None was tried.
+**Fix.** A folder's pin whose file does not have a column's type gets `WI001`, with the two statements that mend it. A rerun would give the ordinals again.
 
-**Way round.** `ALTER TABLE … REFRESH COLUMNS`, and then `REFRESH CAPTURE`.
-
-**Test.** `bugs/open/refused/capture_of_pandas_periods_is_not_rerun_after_the_upgrade.py`. It needs an earlier program in `EARLIER`.
+**Test.** `a_column_that_was_pinned_with_another_type_has_a_remedy` in `lake/src/columns.rs`.
 
 **Cost.** None.

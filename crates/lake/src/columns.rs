@@ -125,6 +125,12 @@ impl Columns {
                 (Ok(Some(stored)), _) if is_lossless(*stored, *ty) => Ok(Place::Stored(field)),
                 // Not every writer marks them.
                 (_, DataType::FixedSizeBinary(16)) if *ty == Type::Uuid => Ok(Place::Stored(field)),
+                // A folder's types are taken from its files, so these were pinned by a program that read them otherwise.
+                _ if self.table.is_empty() => {
+                    let message = format!("an earlier version took column \"{name}\" for {ty}, which it is not");
+                    Err(Error::new(Code::UNDECLARED, message)
+                        .with_hint("Use ALTER TABLE … REFRESH COLUMNS, and then REFRESH CAPTURE."))
+                }
                 (_, stored) => refuse(&format!("has the type {stored} in the file, and {ty} in the table")),
             },
             _ => refuse("is in the file twice"),
@@ -137,4 +143,17 @@ pub(crate) enum Place {
     /// In the field with this number.
     Stored(usize),
     Constant(Value),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_column_that_was_pinned_with_another_type_has_a_remedy() {
+        let pinned = Columns { table: String::new(), all: vec![LakeColumn::named("month", Type::Int8)] };
+        let (ty, read_as) = (Ok(Some(Type::Text)), DataType::Int64);
+        let period = StoredField { name: "month".into(), id: None, ty, read_as, is_stored: true };
+        assert!(pinned.place_in(0, &[period]).is_err_and(|it| it.code == Code::UNDECLARED && it.hint.is_some()));
+    }
 }
