@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 867 are mended, and 52 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 868 are mended, and 51 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -48,7 +48,6 @@ Each has a page: how it showed, its cause, its fix and its test. 867 are mended,
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
-| [The workbench cannot upload a file with 400 long headings](workbench_refuses_a_file_of_many_long_headings.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
@@ -949,6 +948,7 @@ Each has a page: how it showed, its cause, its fix and its test. 867 are mended,
 | [WHY NOT under a scenario that is not declared got WI001, though the same WHAT IF was rerun](why_not_refuses_undeclared_scenarios.md) | Each set of operators that such a search tries is a rerun. |
 | [A table of 1,200 columns with long names can never be purged, so its deleted rows cannot be erased](wide_table_can_never_be_purged.md) |  |
 | [The workbench compared nothing if a key with a fraction and an `integer` each tell the rows apart](workbench_compares_nothing_beside_an_integer.md) |  |
+| [The workbench cannot upload a file with 400 long headings](workbench_refuses_a_file_of_many_long_headings.md) |  |
 | [The workbench refused a sweep from `-20%`, and saving a scenario that was built on](workbench_refuses_plain_input.md) |  |
 
 ## Mended: too slow

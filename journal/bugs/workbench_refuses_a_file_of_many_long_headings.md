@@ -1,15 +1,16 @@
 # The workbench cannot upload a file with 400 long headings
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the workbench
 
 **How it showed.** The server refuses the request. The same tester saw goal seek meet the baseline at −0.01%, where 0 was expected.
 
-**Cause.** An upload's statements travel in its address, and do not fit. The goal seek was not looked into.
+**Cause.** An upload's statements travelled in its address, and did not fit.
 
-**Fix.** None yet. Make the table under **Data**, and load it with `psql`'s `\copy`.
+**Fix.** The workbench sends them at the start of the body. Its request is still one transaction.
+The goal seek was right: a price times 0.9999 is rounded back to its cents, so several values meet the baseline exactly.
 
-**Test.** `bugs/open/refused/workbench_refuses_a_file_of_many_long_headings.py`, for the upload.
+**Test.** `http::a_body_is_loaded_whole_or_not_at_all`.
 
 **Cost.** None.

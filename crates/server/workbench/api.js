@@ -70,7 +70,7 @@ export const runCompared = (sql, signal) =>
 
 /** Like `run`, for statements of which one is a `COPY … FROM STDIN` that reads `data`. */
 export const upload = (sql, data, signal) =>
-  post(`api/copy?${new URLSearchParams({ sql })}`, "application/octet-stream", data, signal);
+  post(`api/copy?sql_bytes=${new Blob([sql]).size}`, "application/octet-stream", new Blob([sql, data]), signal);
 
 export const records = ({ columns, rows }) =>
   rows.map((row) => Object.fromEntries(columns.map(({ name }, index) => [name, row[index]])));

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Extension;
-use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
 use axum::extract::{ConnectInfo, Query, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::IntoResponse;
 use exact::{Code, Error, Result};
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use language::{Argument, Command, Statement};
 use parking_lot::Mutex;
 use scheduler::{Account, Suspended};
@@ -29,7 +29,7 @@ use crate::users::Identity;
 /// How much of a body is handed to the connection at a time.
 const PIECE_BYTES: usize = 64 << 10;
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Request {
     sql: String,
@@ -42,6 +42,14 @@ struct Request {
     /// Whether to refuse statements that count on their session to go on, as a person's in an editor may.
     #[serde(default)]
     self_contained: bool,
+}
+
+/// The address of an upload whose statements are too long for it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct InBody {
+    /// So many begin the body.
+    sql_bytes: usize,
 }
 
 /// The body of a request that has succeeded.
@@ -75,7 +83,7 @@ pub async fn run(
     respond(&mut conversation, name, request, &mut None).await
 }
 
-/// Runs the statements in the address, of which a `COPY … FROM STDIN` reads the body.
+/// Runs the statements in the address or at the start of the body. A `COPY … FROM STDIN` reads the rest.
 pub async fn copy(
     State(server): State<Arc<Server>>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
@@ -88,8 +96,20 @@ pub async fn copy(
     let name = identity.user.name.clone();
     let mut conversation = Conversation::open(&server, identity, client, hang_up_test)?;
     require_type(&headers, "application/octet-stream")?;
-    let Query(request) = Query::try_from_uri(&uri).map_err(malformed)?;
-    let mut data = Some(body.into_data_stream());
+    let mut chunks = body.into_data_stream();
+    let (request, _reservation) = match Query::try_from_uri(&uri) {
+        Ok(Query(InBody { sql_bytes })) => {
+            let reservation = server.messages.reserve(None, sql_bytes).await?;
+            let sql = tokio::select! {
+                biased;
+                sql = tokio::time::timeout(SIGN_IN_TIMEOUT, take_text(&mut chunks, sql_bytes)) => sql.map_err(malformed)??,
+                error = reservation.wanted_back() => return Err(error.into()),
+            };
+            (Request { sql, ..Request::default() }, Some(reservation))
+        }
+        Err(_) => (Query::try_from_uri(&uri).map_err(malformed)?.0, None),
+    };
+    let mut data = Some(chunks);
     let response = respond(&mut conversation, name, request, &mut data).await;
     drop(conversation);
     // A browser that is cut off while it sends reports that, and not the error.
@@ -97,6 +117,19 @@ pub async fn copy(
         _ = tokio::time::timeout(SIGN_IN_TIMEOUT, async { while let Ok(Some(_)) = rest.try_next().await {} }).await;
     }
     response
+}
+
+/// Takes the first so many bytes.
+async fn take_text(chunks: &mut BodyDataStream, bytes: usize) -> Result<String> {
+    let (mut text, mut rest) = (vec![], Bytes::new());
+    while text.len() < bytes {
+        rest = chunks.try_next().await.map_err(malformed)?.ok_or_else(|| malformed("its statements break off"))?;
+        text.extend(rest.split_to(rest.len().min(bytes - text.len())));
+    }
+    let later = std::mem::replace(chunks, Body::empty().into_data_stream());
+    *chunks =
+        Body::from_stream(stream::iter(Some(rest).filter(|it| !it.is_empty()).map(Ok)).chain(later)).into_data_stream();
+    String::from_utf8(text).map_err(malformed)
 }
 
 async fn respond(

@@ -163,6 +163,11 @@ fn a_body_is_loaded_whole_or_not_at_all() {
     let (status, response) = http.request(&bytes, "1\n2\n");
     assert!(status == 200 && response.contains("COPY 2"), "{response}");
     assert_eq!(http.sql(json!({ "sql": "SELECT sum(a) FROM t" })).1["results"][0]["rows"], json!([["3"]]));
+
+    let long = format!("/* {} */ COPY t FROM STDIN", "ü".repeat(100_000));
+    let in_body = bytes.replace("sql=CREATE+TABLE+t+(a+int);COPY+t+FROM+STDIN", &format!("sql_bytes={}", long.len()));
+    assert_eq!(http.request(&in_body, "COPY t FROM STDIN").0, 400);
+    assert!(http.request(&in_body, &format!("{long}4\n5\n")).1.contains("COPY 2"));
 }
 
 #[test]
