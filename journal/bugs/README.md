@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 868 are mended, and 51 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 871 are mended, and 51 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -830,7 +830,9 @@ Each has a page: how it showed, its cause, its fix and its test. 868 are mended,
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | None. Overlapping bands with different factors are still refused, since the choice among them goes by the hidden value. |
 | [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`](grantor_cannot_say_all.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
+| [A half-written checkpoint stops a Delta table](half_written_checkpoint_stops_a_delta_table.md) |  |
 | [Two harmless changes are taken for conflicts](harmless_changes_are_taken_for_conflicts.md) | None of its own. |
+| [A folder's table is refused for a column that it does not have](hidden_column_of_two_types_stops_a_folder_table.md) |  |
 | [An Iceberg table of format 1 cannot be read once a partition field has been dropped](iceberg_is_refused_after_a_partition_field_is_dropped.md) | The metadata's JSON is passed over once more. |
 | [An Iceberg table that is partitioned by a column such as "région" cannot be read](iceberg_is_refused_for_a_partition_with_an_accent.md) |  |
 | [An Iceberg table that is partitioned by a `uuid` column cannot be read](iceberg_partitioned_by_a_uuid_is_refused.md) |  |
@@ -867,6 +869,7 @@ Each has a page: how it showed, its cause, its fix and its test. 868 are mended,
 | [Of two replacements of a new name that overlap, the later breaks the views over the earlier](overlapping_replace_cuts_a_view_off_its_capture.md) |  |
 | [`SET $p` was refused before a statement whose question reads no capture with `$p`](parameter_is_refused_before_a_statements_question.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
+| [The Parquet file that `COPY … TO 'x.parquet.gz'` writes cannot be loaded](parquet_that_is_named_gz_cannot_be_read_back.md) |  |
 | [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) |  |
 | [Two plain `COPY`s of one file conflict, if `NEW_FILES` has ever taken a file of that name](plain_loads_conflict_over_a_file_that_once_was_new.md) |  |
 | [A prepared query on `pg_catalog` failed if it had an alias of over 63 bytes](prepared_long_alias_on_pg_catalog_fails.md) |  |

@@ -38,6 +38,8 @@ pub struct Reading {
     pub(crate) outlines: Outlines,
     /// How many of the last columns only folders' names give.
     pub(crate) folder_columns: usize,
+    /// The columns that are left out for having several types, each with its refusal.
+    pub(crate) mixed: Vec<(String, exact::Error)>,
 }
 
 /// Why a snapshot may not be what its reader takes it for. It can come at any time, so each statement tells of it.

@@ -47,6 +47,6 @@ pub(crate) async fn to_file(
         let lines = stream::iter(text.header.map(Ok)).chain(text.lines);
         lines.try_ready_chunks(LINES_A_WRITE).map_ok(|lines| lines.concat().into()).map_err(|failure| failure.1).boxed()
     };
-    load::write_file(call, loader, path, content, overwrites).await?;
+    load::write_file(call, loader, path, options.format, content, overwrites).await?;
     Ok(Outcome::Done(format!("COPY {}", count.load(Ordering::Relaxed))))
 }

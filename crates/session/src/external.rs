@@ -29,6 +29,7 @@ pub(crate) async fn create(call: &Call, create: &CreateExternalTable) -> Result<
 
 /// Also tells what is left out.
 fn table_of(call: &Call, name: &str, columns: &Columns, reading: &Reading) -> Result<Table> {
+    reading.check_types(None)?;
     let mut table = Table { name: name.to_owned(), columns: vec![] };
     for column in columns.of_table() {
         if table.columns.iter().any(|other| other.name == column.name) {
@@ -62,6 +63,7 @@ fn as_external(entry: &Entry) -> Result<&External> {
 async fn set_location(call: &Call, old: Entry, path: &str) -> Result<Entry> {
     let location = Location { path: path.to_owned(), ..as_external(&old)?.location.clone() };
     let reading = call.transaction.lake_at(&call.dataflow.node.lakes, &location).await?;
+    reading.check_types(Some(&as_external(&old)?.columns))?;
     call.tell_of_caveat(&old, &reading);
     Ok(old.with_location(location))
 }

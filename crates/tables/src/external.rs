@@ -283,6 +283,7 @@ impl Transaction {
             return Ok((found, vec![]));
         };
         let reading = self.lake_at(lakes, &external.location).await?;
+        reading.check_types(Some(&external.columns))?;
         let whole = reading.snapshot_for(&external.columns);
         let snapshot = whole.showing(found.entry.unchanged_among(&whole.columns));
         let definition = &found.entry.relations[0];

@@ -68,7 +68,7 @@ impl State {
         let outlines = several_at_once(self.files.iter().map(outline).collect()).await?;
         let mut contents = Contents { notices: self.notices, ..Contents::default() };
         let schemas = outlines.iter().map(|it| &*it.fields).unique_by(|fields| fields.as_ptr()).collect_vec();
-        add_stored_columns(&mut contents, &schemas, location)?;
+        add_stored_columns(&mut contents, &schemas, location);
         contents.folder_columns = add_columns_of_folders(&mut contents.columns, &self.files);
         for (object, outline) in self.files.iter().zip(&outlines) {
             contents.files.push(outline.describe(object, &contents.columns).map_err(|error| object.blame(error))?);
@@ -77,7 +77,7 @@ impl State {
     }
 }
 
-fn add_stored_columns(contents: &mut Contents, schemas: &[&[StoredField]], location: &Location) -> Result<()> {
+fn add_stored_columns(contents: &mut Contents, schemas: &[&[StoredField]], location: &Location) {
     let mut untyped = Columns::default();
     for fields in schemas {
         let known = (0..untyped.all.len()).flat_map(|position| untyped.candidates(position, fields)).collect_vec();
@@ -98,13 +98,12 @@ fn add_stored_columns(contents: &mut Contents, schemas: &[&[StoredField]], locat
             Some(ty) => contents.columns.all.push(LakeColumn { ty, ..column.clone() }),
             None if types.is_empty() => contents.leave_out(&column.name, named),
             None => {
-                return Err(
-                    location.refusal(format_args!("column \"{}\" has the types {named} in its files", column.name))
-                );
+                let refusal =
+                    location.refusal(format_args!("column \"{}\" has the types {named} in its files", column.name));
+                contents.mixed.push((column.name.clone(), refusal));
             }
         }
     }
-    Ok(())
 }
 
 /// One for each name that only folders have, outermost first. Gives their number.
@@ -124,6 +123,12 @@ fn add_columns_of_folders(columns: &mut Columns, files: &[Object]) -> usize {
 }
 
 impl Reading {
+    /// Fails if no one type holds a column's values. With the `known` columns of a table, only those count.
+    pub fn check_types(&self, known: Option<&Columns>) -> Result<()> {
+        let counts = |name: &str| known.is_none_or(|known| position_of(known, name).is_some());
+        self.mixed.iter().find(|(name, _)| counts(name)).map_or(Ok(()), |(_, refusal)| Err(refusal.clone()))
+    }
+
     /// Its snapshot, for a table that has the `known` columns. The type of one that only folders give is guessed from the values
     /// of the day, so it stays the table's while that holds them all: `month=01` is 1 in a table that began in October.
     pub fn snapshot_for(&self, known: &Columns) -> Cow<'_, Snapshot> {

@@ -74,6 +74,7 @@ struct Contents {
     outlines: Outlines,
     /// How many of the last columns only folders' names give.
     folder_columns: usize,
+    mixed: Vec<(String, exact::Error)>,
 }
 
 impl Contents {
@@ -113,15 +114,24 @@ impl State {
     /// What an `earlier` reading knows of a file is not read again.
     pub async fn read(self, stores: &Arc<Stores>, location: &Location, earlier: Option<&Reading>) -> Result<Reading> {
         let (fingerprint, caveat) = (self.fingerprint(), self.caveat());
-        let Contents { columns, files, notices, outlines, folder_columns } = match self {
+        let Contents { columns, files, notices, outlines, folder_columns, mixed } = match self {
             State::Folder(state) => state.read(stores, location, earlier).await?,
             State::Iceberg(state) => state.read(stores, location).await?,
             State::Delta(state) => state.read(stores, location, earlier).await?,
         };
         if columns.all.is_empty() {
-            return Err(location.refusal("it has no column of a type that we have"));
+            return Err(mixed
+                .first()
+                .map_or_else(|| location.refusal("it has no column of a type that we have"), |it| it.1.clone()));
         }
-        Ok(Reading { snapshot: Snapshot::new(fingerprint, columns, files), notices, caveat, outlines, folder_columns })
+        Ok(Reading {
+            snapshot: Snapshot::new(fingerprint, columns, files),
+            notices,
+            caveat,
+            outlines,
+            folder_columns,
+            mixed,
+        })
     }
 }
 

@@ -11,6 +11,7 @@ use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use lake::files::{Bucket, allowed, blocking, on_s3};
+use language::Format;
 use object_store::buffered::BufWriter;
 use statement::Call;
 use tokio::io::AsyncWriteExt;
@@ -26,13 +27,22 @@ pub(super) const EXISTS: Code = Code::new(b"58P02");
 const UNSEEN: &str = "It is not known whether the file exists. OVERWRITE writes it without looking.";
 
 /// Writes on S3, or into an existing folder under one that the node may write to.
-pub async fn write_file(call: &Call, loader: &Loader, path: &str, content: Content, overwrites: bool) -> Result<()> {
+pub async fn write_file(
+    call: &Call,
+    loader: &Loader,
+    path: &str,
+    format: Format,
+    content: Content,
+    overwrites: bool,
+) -> Result<()> {
     let (folder, name) = path.rsplit_once('/').unwrap_or_default();
     if ["", ".", ".."].contains(&name) || folder.ends_with(":/") {
         return Err(Error::new(Code::BAD_ARGUMENT, format!("\"{path}\" is not the whole path of a file")));
     }
     let _permit = loader.loads.statements.permit().await?;
-    let (pool, content) = (loader.dataflow.node.pools.of(Priority::Bulk), compressed(name, content));
+    // Parquet compresses its own pages, and no reader takes it inside another frame.
+    let content = if format == Format::Parquet { content } else { compressed(name, content) };
+    let pool = loader.dataflow.node.pools.of(Priority::Bulk);
     let interrupt = call.interrupt.clone();
     if let Some((bucket, key)) = on_s3(path)? {
         let bucket = Bucket::new(loader.stores(), bucket)?;

@@ -112,3 +112,10 @@ fn the_options_and_the_date_style_hold_as_for_text() {
     assert_eq!(node.load(&dates, options), "7|2026-04-01");
     assert_says(node.notices(), &["added", "row 2, column v", "1 row was skipped"]);
 }
+
+#[test]
+fn a_parquet_file_is_read_back_whatever_its_name() {
+    let mut node = Loading::start("n int");
+    node.run(&format!("COPY (SELECT 7 AS n) TO '~/x.parquet.gz' ({PARQUET})"));
+    assert_eq!(node.copy(&format!("FROM '~/x.parquet.gz' ({PARQUET})")), "7");
+}

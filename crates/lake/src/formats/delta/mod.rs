@@ -66,12 +66,19 @@ impl State {
         earlier: Option<&Reading>,
     ) -> Result<Contents> {
         let (root, version) = (url_of(location)?, version_of(self.last.name()).expect("it was listed for that"));
-        let (engine, url) = (engine::over(stores.clone(), &root, self.log), root.clone());
-        let replaying = move || {
-            let snapshot = delta_kernel::Snapshot::builder_for(url).at_version(version).build(&engine)?;
-            Ok((columns(&snapshot), files(&snapshot, &engine)?))
+        let replay = |log: Vec<File>| {
+            let (engine, url) = (engine::over(stores.clone(), &root, log), root.clone());
+            in_kernel(location, move || {
+                let snapshot = delta_kernel::Snapshot::builder_for(url).at_version(version).build(&engine)?;
+                Ok((columns(&snapshot), files(&snapshot, &engine)?))
+            })
         };
-        let ((contents, partitionings), files) = in_kernel(location, replaying).await?;
+        let shorter = without_last_checkpoint(&self.log, version);
+        let ((contents, partitionings), files) = match (replay(self.log).await, shorter) {
+            // Its writer may be at work, or may have died.
+            (Err(error), Some(shorter)) => replay(shorter).await.map_err(|_| error)?,
+            (replayed, _) => replayed?,
+        };
         location.check_file_count(files.len())?;
         let columns = &contents.columns;
         let earlier = earlier.map(|earlier| &earlier.snapshot).filter(|earlier| *earlier.columns == *columns);
@@ -98,6 +105,17 @@ impl State {
         let files = several_at_once(files.into_iter().map(describe).collect()).await?;
         Ok(Contents { files, ..contents })
     }
+}
+
+/// Absent unless the rest has every commit that the checkpoint stands for.
+fn without_last_checkpoint(log: &[File], version: u64) -> Option<Vec<File>> {
+    let checkpoint = |file: &File| version_of(file.name()).filter(|_| file.name().contains(".checkpoint."));
+    let last = log.iter().filter_map(checkpoint).max()?;
+    let rest = log.iter().filter(|file| checkpoint(file) != Some(last)).cloned().collect_vec();
+    let whole = rest.iter().filter(|file| file.name().ends_with(".checkpoint.parquet") && file.bytes > 0);
+    let first = whole.filter_map(checkpoint).max().map_or(0, |earlier| earlier + 1);
+    let commits = rest.iter().filter(|file| checkpoint(file).is_none() && version_of(file.name()) >= Some(first));
+    (commits.count() as u64 > version - first).then_some(rest)
 }
 
 /// Of `00000000000000000012.json`, or of a checkpoint.

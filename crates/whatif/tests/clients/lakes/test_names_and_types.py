@@ -189,6 +189,26 @@ class LaterColumns(lake.LakeTest):
         for number in range(len(needing)):
             self.assert_fails(f"TABLE v{number}", "42703", "note")
 
+    def test_a_column_of_two_types_stops_only_the_tables_that_have_it(self):
+        table = Parquet(FOLDER, pa.table({"fee": [1]}))
+        self.attach("t", table)
+        table.append(pa.table({"fee": [2], "note": [7]}))
+        self.attach("later", table)
+        table.append(pa.table({"fee": [4], "note": ["x"]}))
+        self.assertEqual(self.rows("SELECT sum(fee) FROM t"), [(7,)])
+        for sql in ["TABLE later", "ALTER TABLE t REFRESH COLUMNS"]:
+            self.assert_fails(sql, "0A000", '"note" has the types')
+
+    def test_a_half_written_checkpoint_is_passed_over_while_its_commits_are_there(self):
+        table = Delta(FOLDER, pa.table({"fee": [1]}))
+        table.append(pa.table({"fee": [2]}))
+        log = Path(table.path, "_delta_log")
+        (log / f"{1:020}.checkpoint.parquet").write_bytes(b"PAR1" + bytes(99))
+        self.attach("t", table)
+        self.assertEqual(self.rows("SELECT sum(fee) FROM t"), [(3,)])
+        (log / f"{0:020}.json").rename(log / f"{2:020}.json")
+        self.assertRaises(lake.psycopg.Error, self.rows, "TABLE t")
+
     def test_a_schedule_follows_a_rename(self):
         table = Iceberg(FOLDER, pa.table({"fee": [10], "rate": [3]}))
         self.attach("t", table)
