@@ -9,6 +9,7 @@ Found by: a tester (a model) of upgrades
 **Cause.** [The migration dates that change](scenario_of_0_2_takes_a_column_that_was_added_again.md) by the start of the write of the table's oldest file, which any rewrite replaces.
 
 **Fix.** None. Format 1 has no other record of the order, and to trust such a scenario gave a wrong answer.
+A scenario, a column that is dropped and added again, and a reload leave the same records as the same steps with the first two exchanged. One must be refused, so both are.
 
 **Way round.** `REFRESH SCENARIO`.
 
