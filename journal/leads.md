@@ -19,6 +19,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be refused
 
-- `DROP ROLE a, b`, since one commit cannot remove several accounts; `BETWEEN SYMMETRIC`; a bound parameter in a question in `FROM`; `SEEK` on a median; `ALLOW (SCENARIO s)` after a rename; a sweep of 20,000 points on 512 MiB.
+- `DROP ROLE a, b`, since one commit cannot remove several accounts; `BETWEEN SYMMETRIC`.
 - A sum over a text of 19 kB in each row, on the tables, though its capture answers.
 - A `MERGE` of 600,000 short rows, with `53200` on 512 MiB.

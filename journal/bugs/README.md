@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 871 are mended, and 51 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 879 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -36,7 +36,6 @@ Each has a page: how it showed, its cause, its fix and its test. 871 are mended,
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
-| [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | refused |
 | [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | refused |
@@ -331,6 +330,7 @@ Each has a page: how it showed, its cause, its fix and its test. 871 are mended,
 | [A subquery that PostgreSQL runs before it reads any row raised no error if there were none](one_time_test_raises_no_error.md) |  |
 | [An outer join lost rows if it told 1.0 from 1.00 in what a window had picked](outer_join_computes_a_window_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates or sorts by a `numeric`, a float or an `interval` after its rows were numbered. |
 | [An outer join lost rows if it told 1.0 from 1.00 in a minimum or a group's key](outer_join_computes_other_spellings_twice.md) | Such a side is gathered, and has to fit in memory. So is one that aggregates, sorts or limits by such a value again. A comparison by value is planned as before. |
+| [A scenario's outer join inserted NULL into a `NOT NULL` column that is newer than its capture](outer_join_fills_a_newer_column_with_null.md) | That comes also if every row has a partner. Write an inner join, list the columns, or refresh the capture. |
 | [A key that pandas wrote as its index is NULL in each file whose keys are evenly spaced](pandas_index_is_null_where_its_ids_are_consecutive.md) | `INFER` and `REFRESH COLUMNS` give such files one more column than before. |
 | [A month that pandas shows as 2026-03 is loaded from Parquet as 674](pandas_period_is_loaded_as_its_ordinal.md) | An external table that has such a column as a `bigint` needs `REFRESH COLUMNS`. |
 | [One parameter for a date and a timestamp stores midnight in the timestamp](parameter_for_two_columns_loses_its_time.md) |  |
@@ -439,6 +439,7 @@ Each has a page: how it showed, its cause, its fix and its test. 871 are mended,
 | [`substr(text, $1)` with 3 looked for the pattern "3"](substr_takes_a_number_for_a_pattern.md) |  |
 | [A node whose machine had been suspended woke with a lease that seemed valid](suspended_machine_answers_the_old_way.md) | A forward jump of the wall clock costs one heartbeat. |
 | [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
+| [A sweep described a parameter as an integer if one of its points was one](sweep_describes_a_parameter_by_its_one_whole_point.md) |  |
 | [A sweep's point differed from its scenario, if a question read a capture and its table](sweep_point_differs_when_a_question_asks_a_capture.md) |  |
 | [A sweep over the places of round() rounded every point's result to those of the first](sweep_rounds_to_its_first_point.md) |  |
 | [A sweep's axis and a statement's question read a captured table as it was today](sweeps_axis_reads_todays_table.md) | Such a query cannot read a column that is newer than the capture, nor a lake's files that are gone. |
@@ -634,6 +635,7 @@ Each has a page: how it showed, its cause, its fix and its test. 871 are mended,
 | [A `PURGE` whose node paused could commit after another node had given it up](purge_commits_after_it_was_given_up.md) | The write of such a purge is lost with its node's lease, like any other, and the statement begins again or fails. |
 | [A `PURGE` stayed half done if its node stopped](purge_in_doubt_dies_with_its_node.md) | A write's note has a new optional field. A purge makes one more transaction of the catalog, or three if its tables have no captures. A purge that was committed is finished even if its user has since been demoted. So is one that was cancelled while the catalog was out of reach, though its `WI004` does not say so. |
 | [A `PURGE` that gets `40003` can stay half done](purge_in_doubt_stays_half_done.md) | Two more transactions of the catalog for each capture of a purged table. A capture can be refreshed after the statement has ended. |
+| [An interrupted `PURGE` was not finished while the controller's disk stalled](purge_is_not_finished_while_the_controllers_disk_stalls.md) | While the disks of all living nodes are stalled there is no controller. |
 | [A number that was set to NULL survives `PURGE` as a bound in the manifest](purge_keeps_nulled_number_as_bound.md) | `PURGE` reads those columns once. |
 | [An erased number stayed in the bounds of other files through every `PURGE`](purge_keeps_the_erased_number_in_other_files_bounds.md) | The first `PURGE` of an older table reads all its columns but the texts. Later ones read none, where they used to read each that had a NULL. |
 | [An erased value stays in the catalog, in a failed capture's reason](purge_leaves_value_in_failed_capture.md) | The stored reason says less. |
@@ -721,6 +723,7 @@ Each has a page: how it showed, its cause, its fix and its test. 871 are mended,
 | [One full disk stops the schedules of its node's captures, and nothing says so](one_full_disk_stops_schedules_in_silence.md) | Such a capture is 15 s late. One that fails everywhere is tried by up to three nodes, each less and less often. |
 | [One disk of five that is below its reserve has every write that is sent to its node refused with `53100`](one_short_disk_refuses_its_clients_writes.md) | Each job on such a node stages one segment at a time. |
 | [One stalled disk hung every other node's writes](one_stalled_disk_hangs_every_write.md) | A write can wait about 17 s when a disk first stalls. |
+| [One stalled disk held up the whole migration](one_stalled_disk_holds_up_the_whole_migration.md) | The migration waits some 20 s for the watchdog. |
 | [With `--etcd`, one zone that cannot reach etcd stops every read and write in the other zones too, for as long as it lasts](one_zone_cut_from_own_etcd_stops_all_zones.md) |  |
 | [With no fault at all, nodes lose their leases and refuse reads, once a few thousand names change beside open transactions](open_transactions_overflow_the_delegates_heartbeat.md) | Beside a node that holds over 64 old versions, others of that time keep their room as long. |
 | [Overload alone takes the answers a second to near nothing](overload_takes_busy_nodes_for_dead.md) | Under overload, reads get `53000`. |
@@ -791,6 +794,7 @@ Each has a page: how it showed, its cause, its fix and its test. 871 are mended,
 | [After `ADD COLUMN`, a `*` under a sort or a window was refused](add_column_stops_a_star_under_a_sort_or_window.md) |  |
 | [After `ADD COLUMN`, an `INSERT` of a union of `*`s was refused](add_column_stops_an_insert_of_a_union_of_stars.md) |  |
 | [After `ADD COLUMN`, an axis was refused beside a named scenario](add_column_stops_sweeps_beside_a_named_scenario.md) |  |
+| [`ALTER CAPTURE … ALLOW (SCENARIO s)` was refused after a rename](allow_scenario_is_refused_after_a_rename.md) |  |
 | [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) |  |
 | [An analyst's `what_if()` got `42P01` beside a question, if it changed a table that nothing read](analysts_what_if_loses_a_table_beside_a_question.md) |  |
 | [An archive on S3 takes objects in deeper folders for its own files](archive_on_s3_lists_what_lies_deeper.md) |  |
@@ -804,6 +808,7 @@ Each has a page: how it showed, its cause, its fix and its test. 871 are mended,
 | [After the upgrade from 0.4, a capture over pandas' periods fails with an error that names no remedy](capture_of_pandas_periods_is_not_rerun_after_the_upgrade.md) |  |
 | [A capture with a long answer could not be read](capture_with_a_long_answer_cannot_be_read.md) | Such a statement is begun two or three times, as is one that cannot fit at all. |
 | [Common queries on `pg_catalog` were refused once its subqueries and privileges were true](catalog_queries_newly_refused.md) | None. [Some subqueries still fail](more_small_differences_from_postgresql.md). To undo the first fix would bring back wrong nulls in their place. |
+| [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | A shared condition that fails may now be tested before its guard, where PostgreSQL does that too. |
 | [Trailing spaces beside a `character` were refused where they were only shown](character_refuses_spaces_that_are_only_shown.md) | An older capture that compares with such a subquery's column is bound to another plan, and so is rerun until it is refreshed. |
 | [`whatif cluster up` never started its cluster again once a node had been retired](cluster_up_fails_after_a_retirement.md) |  |
 | [`COMPARE` ignored a key of `GROUP BY` that is a number](compare_ignores_an_integer_key.md) | Where other columns told the rows apart already, the result has `plan_id` in place of three columns. `BY` gives the old ones. |
@@ -868,6 +873,7 @@ Each has a page: how it showed, its cause, its fix and its test. 871 are mended,
 | [A capture that version 0.2.1 made with gates was doubted, since gates are now put elsewhere](other_gates_put_a_capture_in_doubt.md) |  |
 | [Of two replacements of a new name that overlap, the later breaks the views over the earlier](overlapping_replace_cuts_a_view_off_its_capture.md) |  |
 | [`SET $p` was refused before a statement whose question reads no capture with `$p`](parameter_is_refused_before_a_statements_question.md) |  |
+| [The parameters of `CREATE CAPTURE` were described as text](parameter_of_a_new_capture_is_described_as_text.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
 | [The Parquet file that `COPY … TO 'x.parquet.gz'` writes cannot be loaded](parquet_that_is_named_gz_cannot_be_read_back.md) |  |
 | [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) |  |
@@ -903,6 +909,7 @@ Each has a page: how it showed, its cause, its fix and its test. 871 are mended,
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |
 | [A new cluster waits for `cluster init` if a seed is spelt otherwise than its `--peer`](seeds_by_host_name_no_longer_found_a_cluster.md) |  |
 | [`SEEK` failed at a value that it had passed over](seek_fails_at_a_value_that_it_passed_over.md) |  |
+| [`SEEK` refused a median, or any other float](seek_refuses_a_median.md) |  |
 | [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
 | [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |

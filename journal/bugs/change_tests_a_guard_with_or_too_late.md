@@ -1,6 +1,6 @@
 # A change fails on a row that its guard leaves out, if the guard's branches share a condition
 
-State: open
+State: mended
 Class: refused
 Found by: the fuzzer, with `--bills --wide` at seed 1370
 
@@ -10,8 +10,8 @@ So does a `DELETE`, and so do both as scenarios. A `SELECT` with that condition 
 **Cause.** By reading. We test a change's conditions cheapest first, as PostgreSQL does (`language/src/bind/qualify.rs`). But it first takes out of an `OR` what all branches share,
 which here leaves only `k >= 3`. We count all three comparisons, and so divide first. With `BETWEEN 2 AND 5` nothing is shared, and PostgreSQL fails too.
 
-**Fix.** None was tried. The optimiser takes such conditions out (`algebra/src/optimize/conditions.rs`), and the binder could do so before it orders them.
+**Fix.** The binder takes shared conditions out before it orders them, with the optimiser's function (`algebra::factored`). As in PostgreSQL, so it does with one that can fail.
 
-**Way round.** Write the shared condition once, outside the `OR`.
+**Test.** `golden/guard_with_a_shared_condition.slt`.
 
-**Test.** `bugs/open/refused/change_tests_a_guard_with_or_too_late.py`.
+**Cost.** A shared condition that fails may now be tested before its guard, where PostgreSQL does that too.

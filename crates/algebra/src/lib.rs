@@ -29,7 +29,7 @@ pub use estimate::{Estimate, cycle_of, estimate_rows};
 pub use existence::condense;
 pub use fallible::SafeColumns;
 pub use join_keys::{JoinKey, holding_both, join_keys};
-pub use optimize::{optimize, prune, without_aliases};
+pub use optimize::{factored, optimize, prune, without_aliases};
 pub use pairing::Pairing;
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
 pub use selection::Selection;

@@ -10,7 +10,9 @@ use exact::{Code, Error, Result};
 use itertools::Itertools;
 use language::{Class, Command, CreateCapture, CreateScenario, Declaration, Mention, Name, Statement, WhatIf};
 use statement::{Call, Scope};
-use tables::{Binding, Body, Calls, Describe, Entry, Kind, NamedScenario, Publication, Transaction, unknown};
+use tables::{
+    Binding, Body, Calls, Describe, Entry, Kind, NamedScenario, PinnedTable, Publication, Transaction, unknown,
+};
 
 use crate::build::in_definition;
 use crate::commit::{Intent, Making, publish};
@@ -87,12 +89,13 @@ async fn bind(
 }
 
 /// The lines of `ALLOW` that these named scenarios need on the tables that a capture `reads`. The client is told them.
-/// Those for the parameters of its `declaration` take the place of their old ones.
+/// Those for the parameters of its `declaration` take the place of their old ones. What it has `pinned` is named as it was then.
 pub(crate) async fn lines_needed(
     call: &Call,
     names: &[Name],
     (mut create, declaration): (CreateCapture, Declaration),
     reads: impl Fn(&Entry) -> bool,
+    pinned: &[PinnedTable],
 ) -> Result<Vec<String>> {
     let (transaction, mut all) = (&call.transaction, vec![]);
     for name in names {
@@ -120,7 +123,8 @@ pub(crate) async fn lines_needed(
             let Some(now) = now.filter(|now| reads(now)) else { continue };
             let as_written = as_written.transpose().map_err(|error| error.at(name.position))?;
             let change = step.outline(as_written.as_ref().unwrap_or(&now.table)).expect("it changes a table");
-            lines.push(Class::of(&now.table, change.edit.action(), Some(&change.reads.into_iter().collect())).text);
+            let table = named_as_in(pinned, &now);
+            lines.push(Class::of(&table, change.edit.action(), Some(&change.reads.into_iter().collect())).text);
         }
         call.notice(match lines.iter().unique().join("; ") {
             none if none.is_empty() => format!("scenario \"{}\" changes no table that the capture reads", name.text),
@@ -129,6 +133,18 @@ pub(crate) async fn lines_needed(
         all.extend(lines);
     }
     Ok(all)
+}
+
+/// A table of today, with the names that it and its columns have among the `pinned`.
+fn named_as_in(pinned: &[PinnedTable], now: &Entry) -> language::Table {
+    let mut table = now.table.clone();
+    if let Some(then) = pinned.iter().find(|then| then.id == now.id) {
+        table.name.clone_from(&then.name);
+        for (column, (name, id)) in table.columns.iter_mut().zip(now.column_ids()) {
+            column.name = then.column_ids().find(|own| own.1 == id).map_or(name, |own| own.0).to_owned();
+        }
+    }
+    table
 }
 
 /// The statements, with the named scenarios among them written out. Those are added to the `used`.

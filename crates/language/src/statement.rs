@@ -196,7 +196,7 @@ pub enum Exploration {
     /// `SWEEP axis, … select`
     Sweep(Vec<Axis>),
     /// `SEEK axis SO THAT (select) = target`
-    Seek { axis: Axis, target: Select },
+    Seek { axis: Box<Axis>, target: Select },
 }
 
 /// How `COMPARE` shares a difference out among the scenario's statements.

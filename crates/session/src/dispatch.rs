@@ -71,12 +71,20 @@ async fn describe_resolved(
     };
     // The binder is now at a point of the sweep, if the statement is one.
     ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
-    let description = Description {
-        parameters: binder.argument_types(),
-        arrays: binder.array_arguments(),
-        inferred: binder.inferred_arguments(),
-        fields,
-    };
+    let mut description = Description { fields, ..Description::of_parameters(&binder) };
+    if let Command::Explore { how, select, .. } = &statement.command
+        && !description.inferred.is_empty()
+    {
+        for own in
+            explore::points_of_each_type(&mut resolver.binder(&scope, point), &scope, &what_if, how.axes(), select)?
+        {
+            let mut there = resolver.binder(&scope, &[&own, point].concat()).with_dates(dates);
+            // What fails at only some points does so when it is run, and then names the point.
+            if there.query(select).and_then(|_| ask::check_scenario(&mut there, &scope, &mentioned, &what_if)).is_ok() {
+                description.widen_parameters(&Description::of_parameters(&there));
+            }
+        }
+    }
     Ok((description, shape))
 }
 
@@ -112,7 +120,12 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
             let query = binder.query(select)?;
             Some(if explain.is_some() { Rows::explanation(vec![]).fields } else { query.fields })
         }
-        Command::CreateCapture(create) => create.explain.then(build::size_fields),
+        Command::CreateCapture(create) => {
+            if statement.placeholders > 0 {
+                binder.capture(create)?;
+            }
+            create.explain.then(build::size_fields)
+        }
         Command::ShowPolynomial { capture, condition, .. } => {
             ask::polynomial::condition(binder, scope, capture, condition.as_ref())?;
             Some(ask::polynomial::fields())

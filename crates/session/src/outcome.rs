@@ -40,3 +40,26 @@ pub struct Description {
     /// Absent if the statement returns no rows.
     pub fields: Option<Vec<Field>>,
 }
+
+impl Description {
+    /// Without fields.
+    pub(crate) fn of_parameters(binder: &language::Binder) -> Description {
+        Description {
+            parameters: binder.argument_types(),
+            arrays: binder.array_arguments(),
+            inferred: binder.inferred_arguments(),
+            fields: None,
+        }
+    }
+
+    /// Gives each parameter a type that also holds the one which it gets at another point of a sweep.
+    pub(crate) fn widen_parameters(&mut self, there: &Description) {
+        let widen = |own: &mut Type, other: Type| *own = own.common(other).unwrap_or(*own);
+        for &place in &there.inferred {
+            widen(&mut self.parameters[place], there.parameters[place]);
+            if let Some((own, other)) = self.arrays.get_mut(&place).zip(there.arrays.get(&place)) {
+                widen(own, *other);
+            }
+        }
+    }
+}

@@ -293,8 +293,7 @@ impl crate::Call {
                 let positions = Vec::from_iter(now.entry.table.columns.iter().map(position));
                 let named_as = |table: &Table| {
                     let columns = table.columns.iter().zip(positions.clone());
-                    let shown =
-                        columns.map(|(it, position)| Shown { name: it.name.clone(), ty: it.ty, position }).collect();
+                    let shown = columns.map(|(it, position)| Shown::of(it, position)).collect();
                     Pinned { capture: capture.clone(), name: pinned.name.clone(), shown }
                 };
                 scope.pinned.insert(name.clone(), named_as(&now.entry.table));

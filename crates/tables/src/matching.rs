@@ -245,15 +245,14 @@ impl<'a> CapturedTables<'a> {
         let (now, columns) = (self.now[place].as_deref().or(holder)?, self.columns(place));
         let places = Vec::from_iter(now.column_ids().map(|(name, id)| columns.successor(name, id)));
         let unmoved = Vec::from_iter((0..table.columns.len()).map(Some));
-        let own =
-            |at: usize| Shown { name: table.columns[at].name.clone(), ty: table.columns[at].ty, position: Ok(at) };
+        let own = |at: usize| Shown::of(&table.columns[at], Ok(at));
         let today = places.iter().zip(&now.table.columns).map(|(then, column)| {
             then.map(own).unwrap_or_else(|| {
                 let error = match places.starts_with(&unmoved) {
                     true => self.newer_error(&column.name, &now.table.name),
                     false => self.places_error(place),
                 };
-                Shown { name: column.name.clone(), ty: column.ty, position: Err(error) }
+                Shown::of(column, Err(error))
             })
         });
         let dropped = (0..table.columns.len()).filter(|at| !places.contains(&Some(*at))).map(own);

@@ -12,20 +12,25 @@ pub(super) fn conjuncts(condition: Expr) -> Vec<Expr> {
         Expr::Literal(Value::Bool(true), _) => vec![],
         Expr::Call { function: Function::And, args, .. } => args.into_iter().flat_map(conjuncts).collect(),
         Expr::Call { function: Function::Or, ref args, .. } => {
-            let mut branches: Vec<_> = args.iter().cloned().map(conjuncts).collect();
-            let mut shared = branches.first().cloned().unwrap_or_default();
-            shared.retain(|part| !part.can_fail() && branches.iter().all(|branch| branch.contains(part)));
-            if shared.is_empty() {
-                return vec![condition];
-            }
-            branches.iter_mut().for_each(|branch| branch.retain(|part| !shared.contains(part)));
-            if !branches.iter().any(Vec::is_empty) {
-                shared.push(Expr::any(branches.into_iter().map(Expr::all)));
-            }
-            shared
+            let branches = args.iter().cloned().map(conjuncts).collect();
+            factored(branches, |part| !part.can_fail()).unwrap_or_else(|| vec![condition])
         }
         _ => vec![condition],
     }
+}
+
+/// An `OR` whose branches have these conjuncts, as those that all share and that `may_leave`, and then the rest. None if there are none.
+pub fn factored(mut branches: Vec<Vec<Expr>>, may_leave: impl Fn(&Expr) -> bool) -> Option<Vec<Expr>> {
+    let mut shared = branches.first().cloned().unwrap_or_default();
+    shared.retain(|part| may_leave(part) && branches.iter().all(|branch| branch.contains(part)));
+    if shared.is_empty() {
+        return None;
+    }
+    branches.iter_mut().for_each(|branch| branch.retain(|part| !shared.contains(part)));
+    if !branches.iter().any(Vec::is_empty) {
+        shared.push(Expr::any(branches.into_iter().map(Expr::all)));
+    }
+    Some(shared)
 }
 
 /// What an `OR` over several tables demands of the one with these columns, if each branch demands something.

@@ -19,6 +19,7 @@ mod share;
 
 pub(crate) use ahead::test_ahead;
 pub use aliases::without_aliases;
+pub use conditions::factored;
 use exact::{Expr, Result};
 pub use prune::prune;
 

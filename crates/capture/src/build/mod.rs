@@ -56,7 +56,7 @@ pub async fn create(
         let declaration = bind(call, scope, create, &now(call))?.declaration;
         let reads = |table: &Entry| scope.stored.contains_key(&table.table.name);
         let lines =
-            crate::scenarios::lines_needed(call, create.scenarios(), (create.clone(), declaration), reads).await?;
+            crate::scenarios::lines_needed(call, create.scenarios(), (create.clone(), declaration), reads, &[]).await?;
         return Box::pin(self::create(call, scope, &create.allowing(&lines)?, &written.allowing(&lines)?)).await;
     } else if create.explain {
         let definition = bind(call, scope, create, &now(call))?;

@@ -140,20 +140,21 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
 pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<()> {
     let (old, origin) = own_capture(call, scope, &alter.name)?;
     let reads = |table: &Entry| origin.tables.iter().any(|own| own.id == table.id || own.name == table.table.name);
+    check_names_are_as_captured(call, origin, alter).await?;
     let mut needed = vec![];
     if !alter.scenarios.is_empty() {
         let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
         let tables = pinned_tables(call, old, origin, &create).await?;
-        check_names_are_as_captured(call, origin, alter).await?;
         let so_far =
             bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
-        needed = crate::scenarios::lines_needed(call, &alter.scenarios, (create, so_far.declaration), reads).await?;
+        needed =
+            crate::scenarios::lines_needed(call, &alter.scenarios, (create, so_far.declaration), reads, &origin.tables)
+                .await?;
     }
     let alter = &AlterCapture { lines: [&alter.lines[..], &needed].concat(), ..alter.clone() };
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
     let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
     let tables = pinned_tables(call, old, origin, &create).await?;
-    check_names_are_as_captured(call, origin, alter).await?;
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(Capture::named(scope, &alter.name)?.1.parameters(), &altered.declaration.parameters)?;
     let made = Made { intent: Intent::Revise { old: old.entry.clone() }, at: origin.captured_at.clone(), definition };

@@ -14,6 +14,7 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use language::{Axis, Field, Select, Ticks, WhatIf};
 use statement::Rows;
+use term_executor::Batch;
 
 use super::points::{Point, shown};
 use super::{Subject, collect, ticks};
@@ -33,7 +34,7 @@ const PART_OF_RANGE_TIME: Duration = Duration::from_secs(3);
 
 pub(super) fn check_number(fields: &[Field]) -> Result<()> {
     match fields {
-        [Field { ty, .. }] if ty.is_integer() || ty.is_numeric() => Ok(()),
+        [Field { ty, .. }] if ty.is_integer() || ty.is_numeric() || ty.is_float() => Ok(()),
         _ => Err(Error::new(Code::TYPE_MISMATCH, "each side of SO THAT must be a single number")
             .with_hint("For example: SO THAT (SELECT sum(revenue) FROM revenue) = 1000000")),
     }
@@ -179,7 +180,13 @@ impl Trials<'_> {
 }
 
 async fn number(rows: Batches, what: &str) -> Result<Numeric> {
-    let rows = collect(rows, 2).await?;
+    let exact = |Batch { rows, columns }| {
+        Ok(Batch {
+            rows,
+            columns: columns.into_iter().map(|column| column.cast(Type::Numeric)).collect::<Result<_>>()?,
+        })
+    };
+    let rows = collect(rows.map(move |batch| exact(batch?)).boxed(), 2).await?;
     if rows.len() > 1 {
         return Err(Error::new(Code::CARDINALITY, format!("the {what} has more than one row")));
     }

@@ -20,6 +20,11 @@ pub(super) fn in_order_of_cost(condition: Expr, written: &WrittenCosts) -> Expr 
     split_conjuncts(with_denials_apart(condition, written), &mut conjuncts);
     let is_equality = |conjunct: &Expr| matches!(conjunct, Expr::Call { function: Function::Equal, .. });
     if conjuncts.iter().any(Expr::can_fail) {
+        let if_factored = |conjunct: Expr| {
+            let plain = with_denials_inside(&conjunct, false, written);
+            Some(factors(plain.clone(), written)).filter(|parts| *parts != [plain]).unwrap_or_else(|| vec![conjunct])
+        };
+        conjuncts = conjuncts.into_iter().flat_map(if_factored).collect();
         // The planner sets equalities aside to reason about them, and puts them back last.
         conjuncts.sort_by_cached_key(|conjunct| (cost(conjunct, written), is_equality(conjunct)));
     }
@@ -29,6 +34,37 @@ pub(super) fn in_order_of_cost(condition: Expr, written: &WrittenCosts) -> Expr 
         *guard = boolean_call(Function::Coalesce, vec![std::mem::replace(guard, false.into()), false.into()]);
     }
     Expr::all(conjuncts)
+}
+
+/// The conjuncts, with what the branches of an `OR` share taken out of it. PostgreSQL does that before it counts their costs.
+fn factors(condition: Expr, written: &WrittenCosts) -> Vec<Expr> {
+    let each = || condition.args().iter().map(|arg| factors(arg.clone(), written));
+    match &condition {
+        Expr::Call { function: Function::And, .. } => each().flatten().collect(),
+        Expr::Call { function: Function::Or, .. } if !written.forms.contains_key(&condition) => {
+            algebra::factored(each().collect(), |_| true).unwrap_or_else(|| vec![condition])
+        }
+        _ => vec![condition],
+    }
+}
+
+/// The condition, or its denial, as PostgreSQL compares it with others: `NOT (a < 1 AND b)` is `a >= 1 OR NOT b`.
+fn with_denials_inside(condition: &Expr, is_denied: bool, written: &WrittenCosts) -> Expr {
+    use Function::{And, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Not, NotEqual, Or};
+    let whole = || if is_denied { not(condition.clone()) } else { condition.clone() };
+    let Expr::Call { function, args, .. } = condition else { return whole() };
+    let opposites = [[Equal, NotEqual], [Less, GreaterOrEqual], [Greater, LessOrEqual]];
+    let opposite = opposites.iter().filter(|pair| pair.contains(function)).flatten().find(|other| *other != function);
+    match (function, opposite) {
+        _ if written.forms.contains_key(condition) || (*function == Or && is_list_with_null(args)) => whole(),
+        (Not, _) => with_denials_inside(&args[0], !is_denied, written),
+        (And | Or, _) => {
+            let parts = args.iter().map(|arg| with_denials_inside(arg, is_denied, written));
+            if (*function == And) == is_denied { Expr::any(parts) } else { Expr::all(parts) }
+        }
+        (_, Some(opposite)) if is_denied => boolean_call(opposite.clone(), args.clone()),
+        _ => whole(),
+    }
 }
 
 /// Writes each conjunct `NOT (a OR b)`, which `NOT IN` is too, as `NOT a AND NOT b`. The comparisons with the members of

@@ -3,12 +3,12 @@
 //! A scan shows all of today's columns in their places, so a `*`, an alias and an outer name mean what they would on the table itself.
 //! A column that the version cannot give is an error only if the finished plan depends on it.
 
-use algebra::{Plan, Source};
+use algebra::{JoinKind, Plan, Source};
 use exact::{Code, Column, Error, Expr, Result, Type};
 
 use super::Binder;
 use super::scope::Columns;
-use crate::AsStored;
+use crate::{AsStored, TableColumn};
 
 /// Until its plan is finished, a scan has such a column at this position, plus its place among those shown.
 const FIRST_LACKING: usize = 1 << 32;
@@ -36,8 +36,15 @@ impl Lost {
 pub struct Shown {
     pub name: String,
     pub ty: Type,
+    pub not_null: bool,
     /// Of the relation's own column that has its values, or why none has.
     pub position: Result<usize>,
+}
+
+impl Shown {
+    pub fn of(column: &TableColumn, position: Result<usize>) -> Shown {
+        Shown { name: column.name.clone(), ty: column.ty, not_null: column.not_null, position }
+    }
 }
 
 impl Binder<'_> {
@@ -113,8 +120,16 @@ impl Binder<'_> {
         Ok(columns)
     }
 
-    /// Whether a column of the plan has only the values of the `lacking` one at this place in this relation.
+    /// Whether a column of the plan has only the values of the `lacking` one at this place in this relation, or a NULL that fits it.
     pub(super) fn copies_lacking(&self, plan: &Plan, column: Column, lacking: &(String, usize)) -> bool {
+        let pads = |node: &Plan| match node {
+            Plan::Join { kind: JoinKind::Left, right, .. } => right.columns().contains(&column),
+            Plan::Join { kind: JoinKind::Full, .. } => node.columns().contains(&column),
+            _ => false,
+        };
+        if self.relations.shown(&lacking.0).is_some_and(|all| all[lacking.1].not_null) && plan.contains(&pads) {
+            return false;
+        }
         self.builder.lacking.get(&column) == Some(lacking)
             || plan.contains(&|node| {
                 let Plan::Union { inputs, columns } = node else { return false };

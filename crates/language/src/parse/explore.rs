@@ -60,7 +60,7 @@ impl Reader<'_> {
     }
 
     fn goal(&mut self) -> Result<(Exploration, Select)> {
-        let axis = self.axis()?.remove(0);
+        let axis = Box::new(self.axis()?.remove(0));
         if !matches!(axis.extent, Extent::Range { .. }) {
             let hint = "Give a range, FROM a TO b, or SWEEP the list.";
             return Err(Error::unsupported("SEEK over a list").with_hint(hint).at(axis.name.position));

@@ -273,3 +273,35 @@ fn an_exploration_in_from_hands_on_declared_types() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_parameter_beside_an_input_has_a_type_for_all_points() -> Result<()> {
+    const NUMERIC: u32 = 1700;
+    const NUMERIC_ARRAY: u32 = 1231;
+    let (_service, mut client) = started()?;
+    for points in ["0.9, 1", "1, 0.9"] {
+        for (fee, select, right) in [
+            ("$f + $1", "TABLE fees", NUMERIC),
+            ("$f + $1", "SELECT * FROM (COMPARE TABLE fees) c", NUMERIC),
+            ("$f", "SELECT total * ($f * $1) FROM fees", NUMERIC),
+            ("0 WHERE $f = ANY ($1)", "TABLE fees", NUMERIC_ARRAY),
+        ] {
+            let sweep = format!("WHAT IF (UPDATE plans SET fee = {fee}) SWEEP $f IN ({points}) {select}");
+            assert_eq!(client.parameter_types(&sweep)?, Some(vec![right]), "{sweep}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_captures_parameters_have_the_types_of_their_uses() -> Result<()> {
+    let (_service, mut client) = started()?;
+    client.execute("CREATE VIEW offered AS TABLE plans")?;
+    for (table, allow) in [("plans", ""), ("offered", "ALLOW (ALL; WHY NOT; SET $p integer DEFAULT 1 IN (1, 2))")] {
+        let query = format!("SELECT sum(fee * $1) FROM {table} WHERE plan_id >= $2");
+        let create = format!("CREATE OR REPLACE CAPTURE bound AS {query} {allow}");
+        assert_eq!(client.parameter_types(&create)?, client.parameter_types(&query)?);
+        assert!(client.run_bound(&create, &[Some("1.5".into()), Some("1".into())])?.is_ok());
+    }
+    Ok(())
+}
