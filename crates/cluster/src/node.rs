@@ -130,12 +130,16 @@ impl Node {
         self.catalog.recall_seen().await?;
         retirement::recall_member(&self.context).await?;
         self.context.spawn(self.catalog.clone().keep_lease());
-        self.context.spawn(stand_for_controller(self.context.clone(), self.catalog.clone()));
+        self.context.spawn(stand_for_controller(self.context.clone(), self.catalog.clone(), self.watchdog.clone()));
         let me = tokio::select! {
             biased;
             me = self.await_place() => me,
             error = self.catalog.reason_not_to_start() => return Err(error),
         };
+        if me.is_some() {
+            // The claim may be the first write to a disk that has stalled.
+            self.context.spawn(self.watchdog.clone().keep_watching());
+        }
         claim(self.catalog.view().map.cluster)?;
         self.context.spawn(self.catalog.clone().keep_saving_seen());
         if me.is_none() {
@@ -146,7 +150,6 @@ impl Node {
             return Err(retirement::retired());
         }
         self.context.spawn(retirement::keep_remembering_member(self.context.clone()));
-        self.context.spawn(self.watchdog.clone().keep_watching());
         self.context.spawn(self.catalog.clone().tend_proposals());
         self.context.spawn(self.peers.clone().keep_connections_warm());
         self.context.spawn(self.repair.clone().keep_copies());

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use super::watchdog::Watchdog;
 use crate::catalog::cache::ControllerSeen;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::ledger::with_checksum;
@@ -73,8 +74,10 @@ struct Heard {
 }
 
 /// Serves as controller whenever no other node does.
-pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<CatalogClient>) {
+pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<CatalogClient>, watchdog: Arc<Watchdog>) {
     let settings = &context.settings;
+    // Its rounds need no disk, but its node also migrates and takes over purges.
+    let is_fit = || !catalog.has_stepped_aside() && !watchdog.is_stalled();
     loop {
         let renewed = catalog.renewed.notified();
         // A node that took its role back at every start would, in a crash loop, keep it and never get anything done.
@@ -87,7 +90,7 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
                 catalog.view().map_stamp > 0 && silent > ABSENT_AFTER + 2 * HEARTBEAT
             }
         });
-        if let Some(ControllerSeen { stamp, .. }) = vacant.filter(|_| !catalog.has_stepped_aside()) {
+        if let Some(ControllerSeen { stamp, .. }) = vacant.filter(|_| is_fit()) {
             Controller {
                 settings,
                 catalog: &catalog,
@@ -98,7 +101,7 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
                 secured_interruption: None,
                 patches: Patches::default(),
             }
-            .serve()
+            .serve(is_fit)
             .await;
             sleep(RETRY_AFTER).await;
         }
@@ -112,14 +115,14 @@ fn lost_after(map: &Map, in_trouble: &[NodeId]) -> Duration {
 }
 
 impl Controller<'_> {
-    async fn serve(mut self) {
+    async fn serve(mut self, is_fit: impl Fn() -> bool) {
         loop {
             match self.round().await {
                 Ok(true) => {}
                 Ok(false) => return drop(self.catalog.refresh().await),
                 Err(error) => tracing::warn!(%error, "the controller's round failed"),
             }
-            if self.catalog.has_stepped_aside() {
+            if !is_fit() {
                 let resignation = Transaction::default().expect(record::CONTROLLER, self.stamp);
                 return drop(self.catalog.transact(&resignation.set(record::CONTROLLER, None)).await);
             }

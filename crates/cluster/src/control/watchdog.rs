@@ -56,6 +56,10 @@ impl Watchdog {
         })
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.stalled.lock().is_cancelled()
+    }
+
     /// Gives up the work if the disk is stalled, or as soon as it is.
     pub async fn unless_stalled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let stalled = self.stalled.lock().clone();

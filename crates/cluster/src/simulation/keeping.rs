@@ -379,6 +379,18 @@ async fn a_node_that_answers_but_cannot_keep_its_copies_is_relieved_of_them() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_disk_stalls_neither_stays_nor_becomes_the_controller() {
+    let (world, mut stalled) = (loaded(5).await, vec![]);
+    let controller = || machine_at(&node(&world, 0).catalog.controller_seen().unwrap().address.unwrap());
+    for stall in [World::stall_writes, World::stall_disk] {
+        stalled.push(controller());
+        stall(&world, controller());
+        sleep(MINUTE).await;
+        assert!(!stalled.contains(&controller()));
+    }
+}
+
 fn ailing(world: &World) -> Vec<usize> {
     let map = node(world, 0).catalog.view().map;
     map.members.values().filter(|member| member.is_ailing).map(|member| machine_at(&member.address)).collect()
