@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 879 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 880 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -678,6 +678,7 @@ Each has a page: how it showed, its cause, its fix and its test. 879 are mended,
 
 | Bug | What the fix costs |
 |---|---|
+| [A backup waits minutes for a node that cannot reach S3](backup_waits_minutes_for_a_node_without_s3.md) |  |
 | [One bad inode in a voter's folder leaves four voters for good, and each write takes ten seconds](bad_inode_of_a_voters_log_folder_slows_every_write.md) |  |
 | [A bad sector in a voter's log leaves five nodes with four voters for good](bad_sector_in_a_voters_log_is_never_mended.md) | Such a log keeps the room that was allocated for it. |
 | [A bad sector in `voter/membership` keeps a node from starting](bad_sector_in_the_membership_keeps_a_node_from_starting.md) |  |
@@ -818,7 +819,7 @@ Each has a page: how it showed, its cause, its fix and its test. 879 are mended,
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
 | [Sweeps in `FROM` that each fit alone got `53200`](crowded_statement_in_from_is_refused.md) | Its finished points are computed again. A sweep that has sent rows to its client can still be refused. |
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
-| [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) |  |
+| [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) | A capture over a view that stays needs `REFRESH CAPTURE` before its table can be purged. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | One more listing before an error. |

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use cluster::{AnyTask, Link, List, Move, Place, Segment, Shard, Staged, Transplant, Tree};
@@ -12,7 +13,8 @@ use exact::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tables::{UNREADABLE, from_cluster, moved_item};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::timeout;
 
 use super::archive::{Archive, Content};
 use crate::loader::Loader;
@@ -20,6 +22,8 @@ use crate::loader::Loader;
 /// For one shard. Small files wait for round trips and syncs, so many are under way together.
 const FILES_AT_ONCE: usize = 16;
 const KIB_AT_ONCE: u32 = 32 << 10;
+/// A node that is cut off from a store would otherwise try it for minutes.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Does something with each of some files, which have these sizes, in bounded memory.
 pub(super) async fn each<T, F: Future<Output = Result<T>>>(work: Vec<(u64, F)>) -> Result<Vec<T>> {
@@ -46,6 +50,9 @@ pub(crate) struct Transfer {
     pub(super) verifies: bool,
     /// By the shards that the segments have before they are copied.
     parts: BTreeMap<Shard, Part>,
+    /// Whether this node has found the mark.
+    #[serde(skip)]
+    sees_archive: OnceCell<bool>,
 }
 
 /// What has its copies in one shard.
@@ -69,7 +76,14 @@ pub(crate) struct Copied {
 
 impl Transfer {
     pub(super) fn new(path: &str, mark: String, restoring: Option<Move>) -> Transfer {
-        Transfer { path: path.to_owned(), mark, restoring, verifies: false, parts: BTreeMap::new() }
+        Transfer {
+            path: path.to_owned(),
+            mark,
+            restoring,
+            verifies: false,
+            parts: BTreeMap::new(),
+            sees_archive: OnceCell::new(),
+        }
     }
 
     /// They are those of a cluster with so many shards.
@@ -208,7 +222,8 @@ impl Job for Transfer {
     async fn run(&self, loader: &Loader, shard: Shard) -> Result<Copied> {
         let left = Ok(Copied { left: vec![shard], ..Copied::default() });
         let Ok(archive) = Archive::at(loader, &self.path) else { return left };
-        if !archive.has(&self.mark).await {
+        let look = || async { timeout(LOOK_TIMEOUT, archive.has(&self.mark)).await.unwrap_or(false) };
+        if !*self.sees_archive.get_or_init(look).await {
             return left;
         }
         match self.copy(loader, shard).await {
