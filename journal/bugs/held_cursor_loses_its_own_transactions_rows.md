@@ -1,19 +1,19 @@
 # A held cursor over its own transaction's rows gets `WI002` once they are deleted
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of changing data
 
 **How it showed.** A transaction fills a table, declares the cursor and commits. Seconds after a `TRUNCATE`, the cursor gets "no intact copy of segment" on a healthy node.
 
-**Cause.** A query keeps its files through its `Snapshot`. A transaction's own version has none, and the commit gives the cursor no hold on the new manifest.
+**Cause.** A query keeps its files through its `Snapshot`. A transaction's own version has none, nor has a temporary table.
+A first fix kept the manifests that the tables' names had before and after the commit. That missed the rows which the same transaction deleted, and a table that it renamed.
 
-**Fix.** In part. The cursor keeps its tables' manifests from before the transaction and from just after the commit (`tables/src/holds.rs`), which mends the case above.
-Files that no manifest ever names are still lost: those whose rows the same transaction deletes after the `DECLARE`. So are those that another write replaces in the instant after the commit.
+**Fix.** The cursor holds its versions, and not their names (`tables/src/holds.rs`). The commit lists their new files in a manifest that has no name, and records that as superseded, so the usual rules keep and release it.
+Earlier files are kept by the table's earlier manifest, found by id, and only if the cursor reads any. A temporary table's write goes on while a cursor reads it.
 To compute all rows at the `DECLARE` would refuse large exports that work today.
 
-**Way round.** Declare the cursor after the `COMMIT`.
+**Test.** `cursors::a_held_cursor_keeps_its_files_whatever_becomes_of_their_table`.
 
-**Test.** `cursors::a_held_cursor_keeps_the_files_that_its_own_transaction_wrote`, and for what is left `bugs/open/refused/held_cursor_loses_its_own_transactions_rows.py`.
-
-**Cost.** None.
+**Cost.** One more small file and one more key in the commit for each such cursor. If that file cannot be staged, the commit fails.
+A dropped temporary table counts against its user's quota until the cursor is closed.

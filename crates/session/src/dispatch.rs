@@ -261,7 +261,7 @@ async fn run_resolved(
     }
     let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
     let outcome = match carry_out(call, loader, resolver, &scope, &what_if, resolved, recipient).await? {
-        Outcome::Rows(rows) if call.is_held => Outcome::Rows(keeping_own_files(call, &scope, rows).boxed().await?),
+        Outcome::Rows(rows) if call.is_held => Outcome::Rows(keeping_own_files(call, &scope, rows)),
         outcome => outcome,
     };
     let shape = match &statement.command {
@@ -274,19 +274,15 @@ async fn run_resolved(
     Ok((outcome, shape))
 }
 
-/// The same rows, which can still be read after the commit of a transaction that has written to their tables.
-async fn keeping_own_files(call: &Call, scope: &Scope, rows: Rows) -> Result<Rows> {
+/// The same rows, which can still be read after the commit of a transaction whose tables have no manifest.
+fn keeping_own_files(call: &Call, scope: &Scope, rows: Rows) -> Rows {
     let own = scope.stored.values().filter(|found| found.snapshot.is_none());
-    let names = Vec::from_iter(own.map(|found| found.entry.table.name.clone()));
-    if names.is_empty() {
-        return Ok(rows);
-    }
-    let hold = call.transaction.hold(names).await?;
+    let hold = call.transaction.hold(own.map(|found| found.entry.clone()).collect());
     let with_hold = move |batch| {
         let _kept = &hold;
         batch
     };
-    Ok(Rows { batches: rows.batches.map(with_hold).boxed(), ..rows })
+    Rows { batches: rows.batches.map(with_hold).boxed(), ..rows }
 }
 
 async fn tell_of_different_ages(call: &Call, resolver: Resolver<'_>, names: &Names) {

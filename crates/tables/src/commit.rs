@@ -86,8 +86,6 @@ impl Transaction {
             self.temporary.put_in_doubt();
         }
         let written = written?;
-        // The commit stands. A cursor that loses its files gets an error of its own.
-        _ = Box::pin(self.complete_holds()).await;
         if written.is_empty() && !temporary.is_empty() {
             statement.pass_point_of_no_return()?;
         }
@@ -103,6 +101,16 @@ impl Transaction {
         self.at_stake.lock().clone()
     }
 
+    /// For a transaction that has dropped all the tables that it made. A cursor may still read them.
+    async fn commit_only_holds(&self, base: &Names) -> Result<()> {
+        let Some(mut write) = self.write.take().await else { return Ok(()) };
+        if self.complete_holds(&mut write, base, &Changes::new()).await? {
+            return write.commit_for_readers().await.map_err(from_cluster);
+        }
+        write.discard().await;
+        Ok(())
+    }
+
     async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Written> {
         let State { mut changes, mut staged, removed } = state;
         if changes.is_empty() {
@@ -110,7 +118,9 @@ impl Transaction {
         }
         let base = &self.snapshot().await?;
         changes.retain(|name, entry| entry.is_some() || base.contains(name));
-        let Some(first) = changes.keys().next() else { return Ok(Written::new()) };
+        let Some(first) = changes.keys().next() else {
+            return Box::pin(self.commit_only_holds(base)).await.map(|()| Written::new());
+        };
         let read = if statement.is_serializable() { std::mem::take(&mut *self.read.lock()) } else { Reads::default() };
         let kept = read.to_keep(|name| changes.contains_key(name));
         let mut at_stake = Vec::from_iter(changes.keys().map(String::as_str));
@@ -121,10 +131,11 @@ impl Transaction {
         *self.at_stake.lock() = at_stake.iter().map(|name| (*name).to_owned()).collect();
         statement.give_way(&at_stake).await;
 
-        let write = match self.write.take().await {
+        let mut write = match self.write.take().await {
             Some(write) => write,
             None => begin(&self.cluster, Kind::Table, first, &self.user).await?,
         };
+        Box::pin(self.complete_holds(&mut write, base, &changes)).await?;
         let relations = changes.values().flatten().flat_map(|entry| &entry.relations);
         let listed: HashSet<_> =
             relations.flat_map(|relation| relation.loose_files()).map(|file| file.segment).collect();

@@ -1,50 +1,70 @@
-//! Keeping the files of a transaction's own versions, for a cursor that outlasts it.
+//! Keeping the files of versions that have no manifest, for a cursor that outlasts its transaction.
 //!
-//! Such a version has no manifest. Its files are those of the version before it, and those that the commit will name.
+//! | A file of | Is kept by |
+//! |---|---|
+//! | a temporary table | its write, which the session does not end meanwhile |
+//! | the transaction's own write | a manifest without a name, which is committed with the transaction |
+//! | an earlier write | the manifest that its table had when the transaction began |
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cluster::{Names, Snapshot};
+use cluster::{Names, Segment, Snapshot, Write};
 use exact::Result;
+use language::is_temporary;
 use parking_lot::Mutex;
 
+use crate::entry::{Entry, Found};
 use crate::errors::from_cluster;
-use crate::transaction::Transaction;
+use crate::transaction::{Changes, Transaction};
 
-/// Keeps what some names stood for before a transaction, and after its commit.
+/// Keeps the files of some versions.
 pub struct Hold {
-    names: Vec<String>,
-    snapshots: Mutex<Vec<Snapshot>>,
+    /// Those that are not temporary.
+    versions: Vec<Arc<Entry>>,
+    manifests: Mutex<Vec<Snapshot>>,
+    _temporary_writes: Vec<Arc<()>>,
 }
 
-impl Hold {
-    async fn add(&self, among: &Names) -> Result<()> {
-        for name in &self.names {
-            let snapshot = among.get(name).await.map_err(from_cluster)?;
-            self.snapshots.lock().extend(snapshot);
-        }
-        Ok(())
-    }
+fn loose_segments(version: &Arc<Entry>) -> impl Iterator<Item = Segment> {
+    version.relations.iter().flat_map(|relation| relation.loose_files()).map(|file| file.segment)
 }
 
 impl Transaction {
-    /// For these names, which it has changed.
-    pub async fn hold(&self, names: Vec<String>) -> Result<Arc<Hold>> {
-        let hold = Arc::new(Hold { names, snapshots: Mutex::default() });
-        hold.add(&self.snapshot().await?).await?;
+    /// For versions that it has made, or that are temporary.
+    pub fn hold(&self, versions: Vec<Arc<Entry>>) -> Arc<Hold> {
+        let (temporary, versions): (Vec<_>, _) = versions.into_iter().partition(|it| is_temporary(&it.table.name));
+        let writes = temporary.iter().flat_map(loose_segments).map(|segment| segment.write()).collect();
+        let _temporary_writes = self.temporary.keep_running(&writes);
+        let hold = Arc::new(Hold { versions, manifests: Mutex::default(), _temporary_writes });
         let mut holds = self.holds.lock();
         holds.retain(|hold| hold.strong_count() > 0);
         holds.push(Arc::downgrade(&hold));
-        Ok(hold)
+        hold
     }
 
-    /// To be called once it has committed.
-    pub(crate) async fn complete_holds(&self) -> Result<()> {
+    /// Gives its holds their manifests, before `write` commits its `changes` to `base`. Tells whether any depends on that commit.
+    pub(crate) async fn complete_holds(&self, write: &mut Write, base: &Names, changes: &Changes) -> Result<bool> {
         let holds = Vec::from_iter(self.holds.lock().drain(..).filter_map(|hold| hold.upgrade()));
+        let (id, mut needs_commit) = (write.id(), false);
         for hold in holds {
-            let now = self.cluster.fresh_names(|name| hold.names.iter().any(|held| held == name)).await;
-            hold.add(&now.map_err(from_cluster)?).await?;
+            let has_earlier_files = |version: &&Arc<Entry>| {
+                version.relations.iter().any(|relation| relation.tree().is_some())
+                    || loose_segments(version).any(|segment| segment.write() != id)
+            };
+            let earlier = BTreeSet::from_iter(hold.versions.iter().filter(has_earlier_files).map(|version| version.id));
+            // A table may have had another name.
+            for name in changes.keys() {
+                let found = Found::readable_among(base, name).await?.filter(|found| earlier.contains(&found.entry.id));
+                hold.manifests.lock().extend(found.and_then(|found| found.snapshot));
+            }
+            let own = Vec::from_iter(hold.versions.iter().flat_map(loose_segments).filter(|it| it.write() == id));
+            if !own.is_empty() {
+                let manifest = write.keep_for_a_reader(own).await.map_err(from_cluster)?;
+                hold.manifests.lock().push(manifest);
+                needs_commit = true;
+            }
         }
-        Ok(())
+        Ok(needs_commit)
     }
 }

@@ -13,11 +13,12 @@ use tokio::time::{sleep, timeout};
 use super::change::{Promise, Swap};
 use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, unknown};
 use crate::catalog::notice::{Notice, names_digest};
-use crate::catalog::record::{INTERRUPTED, Revision, WriteRecord, WriteState};
+use crate::catalog::record::{INTERRUPTED, Revision, Superseded, WriteRecord, WriteState};
+use crate::catalog::snapshot::Manifest;
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
 use crate::timeout::Timeout;
-use crate::{Change, Decision, Error, Names, Result, Segment, Staged, WriteId};
+use crate::{Change, Decision, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
 
 const REASON_CHARS_MAX: usize = 1000;
 /// How long the caller is kept for tidying that the controller would otherwise do.
@@ -36,6 +37,8 @@ pub struct Write {
     pub(crate) timeout: Timeout,
     /// Whether the catalog has not answered its last swap, which may then still be on its way.
     is_swap_unanswered: bool,
+    /// See [`Write::keep_for_a_reader`].
+    unnamed: Vec<Segment>,
 }
 
 /// The last swap that was sent.
@@ -66,6 +69,24 @@ impl Write {
     /// Has the cluster's health count the copies of these segments, which are in use though no name lists them.
     pub fn set_in_use(&self, segments: BTreeSet<Segment>) {
         self.committer.replicator.in_use.lock().insert(self.id, segments);
+    }
+
+    /// A manifest of segments that it has staged, and that no name need list. The commit records it as superseded from the
+    /// start, so they stay for as long as it is held.
+    pub async fn keep_for_a_reader(&mut self, segments: Vec<Segment>) -> Result<Snapshot> {
+        if segments.iter().any(|segment| segment.write() != self.id) {
+            return Err(Error::Invalid("a write keeps only what was staged for it".into()));
+        }
+        let staging = self.committer.stage_manifest(self.id, Manifest { body: Bytes::new(), segments, trees: vec![] });
+        let manifest = UNREACHABLE_TIMEOUT.scope(self.timeout.get(), Box::pin(staging)).await?;
+        self.unnamed.push(manifest.id());
+        Ok(manifest)
+    }
+
+    /// Commits just those manifests.
+    pub async fn commit_for_readers(self) -> Result<()> {
+        let name = &self.record.name.clone();
+        self.commit(vec![], |_| async { Ok(Decision::of(name, Change::Keep)) }).await
     }
 
     /// Gives the write up, and lists it as failed for this reason.
@@ -183,6 +204,11 @@ impl Write {
                 let old = view.state.bindings.get(key);
                 transaction = transaction.expect(key, old.map_or(0, |old| old.stamp));
                 transaction = transaction.bind(key, old.map(|old| &old.value), Some(value));
+            }
+            for (number, &manifest) in self.unnamed.iter().enumerate() {
+                let unnamed =
+                    Superseded { name: String::new(), manifest, carried: false, concerns: None, epitaph: None };
+                transaction = transaction.put(&format!("{}{}-{number}/", record::SUPERSEDED, self.id.0), &unnamed);
             }
             let mut swap = Swap {
                 committer,
@@ -328,6 +354,7 @@ impl Committer {
             stamp: 0,
             timeout,
             is_swap_unanswered: false,
+            unnamed: Vec::new(),
         };
         write.set_progress(0.0);
         let outcome = self.catalog.transact(&begin.read(Read::Stamp, record::MAP)).await?;

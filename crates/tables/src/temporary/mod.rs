@@ -9,7 +9,7 @@
 
 mod sweep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -46,9 +46,15 @@ struct Charged {
     bytes: u64,
     /// What the tables had of that at the last look.
     used_bytes: u64,
+    /// Each held cursor that reads any of its files has a clone.
+    readers: Arc<()>,
 }
 
 impl Charged {
+    fn is_read(&self) -> bool {
+        Arc::strong_count(&self.readers) > 1
+    }
+
     fn has_unused_files(&self) -> bool {
         self.used_bytes < self.bytes
     }
@@ -124,6 +130,11 @@ impl Temporary {
         self.writes.lock().iter().any(Charged::has_unused_files)
     }
 
+    /// None of these writes is ended before what this gives is dropped. A sweep then sees to it.
+    pub(crate) fn keep_running(&self, writes: &BTreeSet<WriteId>) -> Vec<Arc<()>> {
+        self.writes.lock().iter().filter(|it| writes.contains(&it.write.id())).map(|it| it.readers.clone()).collect()
+    }
+
     /// The write for a transaction that has staged no temporary file yet.
     async fn next_write(self: &Arc<Self>, cluster: &Cluster, table: &str, user: &str) -> Result<WriteId> {
         if !self.is_swept.swap(true, Ordering::Relaxed) {
@@ -145,7 +156,7 @@ impl Temporary {
         }
         let write = begin(cluster, Kind::Table, table, user).await?;
         let id = write.id();
-        self.writes.lock().push(Charged { write, bytes: 0, used_bytes: 0 });
+        self.writes.lock().push(Charged { write, bytes: 0, used_bytes: 0, readers: Arc::default() });
         Ok(id)
     }
 
@@ -169,7 +180,9 @@ impl Temporary {
             }
         }
         let is_unused = |charged: &mut Charged| {
-            let Some(segments) = used.remove(&charged.write.id()) else { return true };
+            let Some(segments) = used.remove(&charged.write.id()).or_else(|| charged.is_read().then(Vec::new)) else {
+                return true;
+            };
             charged.used_bytes = segments.iter().map(Segment::bytes).sum();
             charged.write.set_in_use(segments.into_iter().collect());
             false
@@ -184,7 +197,7 @@ impl Temporary {
             entry.relations.iter().flat_map(|relation| relation.loose_files()).any(|file| file.segment.write() == write)
         };
         if !self.entries.lock().values().any(has_file) {
-            let unused = self.writes.lock().extract_if(.., |charged| charged.write.id() == write).next();
+            let unused = self.writes.lock().extract_if(.., |it| it.write.id() == write && !it.is_read()).next();
             unused.into_iter().for_each(|charged| discard_later(self.refund(charged)));
         }
     }

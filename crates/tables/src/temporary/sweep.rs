@@ -88,8 +88,9 @@ fn segments_of(entries: &Entries, writes: &[WriteId]) -> Vec<Segment> {
 impl Temporary {
     /// The writes that have unused files, and their other files.
     fn littered(&self, entries: &mut Entries) -> (Vec<WriteId>, Vec<Segment>) {
-        let writes =
-            Vec::from_iter(self.writes.lock().iter().filter(|it| it.has_unused_files()).map(|it| it.write.id()));
+        let writes = Vec::from_iter(
+            self.writes.lock().iter().filter(|it| it.has_unused_files() && !it.is_read()).map(|it| it.write.id()),
+        );
         let kept = segments_of(entries, &writes);
         (writes, kept)
     }
@@ -111,8 +112,10 @@ impl Temporary {
         write.set_in_use(used.into_iter().collect());
         self.users_bytes.fetch_add(bytes, Ordering::Relaxed);
         let mut writes = self.writes.lock();
-        writes.extract_if(.., |it| old.contains(&it.write.id())).for_each(|it| discard_later(self.refund(it)));
+        writes
+            .extract_if(.., |it| old.contains(&it.write.id()) && !it.is_read())
+            .for_each(|it| discard_later(self.refund(it)));
         // At the front, where no more is staged under it.
-        writes.insert(0, Charged { write, bytes, used_bytes });
+        writes.insert(0, Charged { write, bytes, used_bytes, readers: Arc::default() });
     }
 }

@@ -152,3 +152,32 @@ fn a_held_cursor_keeps_the_files_that_its_own_transaction_wrote() {
     client.execute("CLOSE c").unwrap();
     eventually("the cursor has let go", || !is_on_disk(&service, held));
 }
+
+#[test]
+fn a_held_cursor_keeps_its_files_whatever_becomes_of_their_table() {
+    // `@` is the table, `#` has nine rows of a number that is this case's own, and `?` declares the cursor.
+    const CASES: [&str; 7] = [
+        "BEGIN; CREATE TABLE @ AS #; ?; TRUNCATE @; COMMIT",
+        "BEGIN; CREATE TABLE @ AS #; ?; DROP TABLE @; COMMIT",
+        "CREATE TABLE @ (n bigint) | BEGIN; INSERT INTO @ #; ?; UPDATE @ SET n = 0; COMMIT",
+        "CREATE TABLE old AS # | BEGIN; ALTER TABLE old RENAME TO @; ?; COMMIT | DROP TABLE @",
+        "CREATE TEMP TABLE @ AS # | ? | DROP TABLE @",
+        "BEGIN; CREATE TEMP TABLE @ AS #; ?; TRUNCATE @; COMMIT",
+        "CREATE TABLE @ AS SELECT 4929173655018264 AS n | BEGIN; TRUNCATE @; INSERT INTO @ #; ?; COMMIT | DROP TABLE @",
+    ];
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut client = service.connect(0).unwrap();
+    let numbers = (0..CASES.len() as i64).map(|case| 7738194026550913 + case * 1111111111111);
+    for (case, number) in CASES.iter().zip(numbers.clone()) {
+        let script = case.replace('?', "DECLARE @ CURSOR WITH HOLD FOR TABLE @").replace('@', &format!("t{number}"));
+        let script = script.replace('#', &format!("SELECT {number} AS n FROM generate_series(1, 9)"));
+        script.split(" | ").for_each(|sql| drop(client.execute(sql).unwrap()));
+    }
+    eventually("what no cursor reads is collected", || !is_on_disk(&service, 4929173655018264));
+    for (case, number) in CASES.iter().zip(numbers.clone()) {
+        assert!(is_on_disk(&service, number), "{case}");
+        assert_eq!(client.execute(&format!("FETCH 8 t{number}")).unwrap().rows.len(), 8);
+    }
+    client.execute("CLOSE ALL").unwrap();
+    eventually("the cursors have let go", || numbers.clone().all(|number| !is_on_disk(&service, number)));
+}
