@@ -546,6 +546,11 @@ impl Cluster {
         self.timed(self.node.trees.check_lists(manifest)).await
     }
 
+    /// Whether a named manifest reaches a file or a list of which no node has an intact copy. A silent node may have one.
+    pub async fn has_lost_a_file(&self, manifest: &Snapshot) -> bool {
+        self.timed(self.node.trees.has_lost_a_file(manifest)).await
+    }
+
     /// The totals of each shard in which a tree has anything.
     pub async fn heads(&self, tree: Tree) -> Result<Vec<Link>> {
         Ok(self.timed(self.node.trees.list(tree.0)).await?.links.clone())

@@ -465,3 +465,28 @@ fn an_extreme_that_a_lake_has_lost_is_found_again() -> Result<()> {
     assert!(client.execute("TABLE usage")?.equals(&client.execute(query)?, false));
     Ok(())
 }
+
+#[test]
+fn a_capture_that_has_lost_a_file_is_made_afresh() -> Result<()> {
+    const ASK: &str = "WHAT IF (UPDATE t SET v = v * 2 WHERE id % 7 = 0) SELECT sum(s) FROM c";
+    let mut service = Service::start(WHATIF, 1)?;
+    let mut client = service.connect(0)?;
+    let folder = service.data(0).join("store/segments");
+    let files = || BTreeSet::from_iter(folder.read_dir().into_iter().flatten().flatten().map(|file| file.path()));
+    client.execute("CREATE TABLE t AS SELECT id, id % 10 AS k, id % 977 AS v FROM generate_series(1, 50000) id")?;
+    let of_the_table = files();
+    client.execute("CREATE CAPTURE c AS SELECT k, sum(v) AS s FROM t GROUP BY 1 ALLOW (UPDATE t SET v)")?;
+    let right = client.execute(ASK)?.rows;
+    service.kill(0)?;
+    let contents = (&files() - &of_the_table).into_iter().filter_map(|path| Some((std::fs::read(&path).ok()?, path)));
+    let (mut bytes, path) = contents.max_by_key(|(bytes, _)| bytes.len()).context("a capture has files")?;
+    bytes[100] ^= 1;
+    std::fs::write(path, bytes)?;
+    service.restart(0)?;
+    let mut client = service.connect(0)?;
+    client.execute("REFRESH CAPTURE c")?;
+    let how = client.execute("SELECT refreshed FROM whatif.captures")?.rows;
+    assert_eq!(how, [[Some("afresh: it had lost a file".to_owned())]]);
+    assert_eq!(client.execute(ASK)?.rows, right);
+    Ok(())
+}

@@ -121,7 +121,14 @@ impl Previous {
             let old = Capture::of(&self.found.entry)?.expect("it is a capture");
             check_plans_hold(old, definition, zones)?;
             self.check_tables(old, scope)?;
-            self.follow_changes(call, scope, write).await
+            let followed = self.follow_changes(call, scope, write).await?;
+            // Most of its files are taken over unread.
+            match &self.found.snapshot {
+                Some(old) if Box::pin(call.dataflow.cluster.has_lost_a_file(old)).await => {
+                    declined("it had lost a file")
+                }
+                _ => Ok(followed),
+            }
         };
         let outcome = match following.await {
             Ok(followed) => Ok(followed),

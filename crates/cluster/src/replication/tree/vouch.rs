@@ -94,13 +94,22 @@ impl Trees {
 
     /// See [`crate::Cluster::check_lists`].
     pub async fn check_lists(&self, manifest: &Snapshot) -> Result<()> {
-        let view = self.catalog.view().without_names();
         let claims = manifest.trees().iter().map(|tree| Claim::Lists(tree.0)).collect();
+        self.check_kept(manifest, claims, "a list of its files").await
+    }
+
+    /// See [`crate::Cluster::has_lost_a_file`].
+    pub async fn has_lost_a_file(&self, manifest: &Snapshot) -> bool {
+        matches!(self.check_kept(manifest, Claim::all_of(manifest).collect(), "a file").await, Err(Error::Lost(_)))
+    }
+
+    async fn check_kept(&self, manifest: &Snapshot, claims: BTreeSet<Claim>, what: &str) -> Result<()> {
+        let view = self.catalog.view().without_names();
         let looking = Box::pin(self.unvouched_by(&view, claims, &|_, nodes| !nodes.is_empty()));
         let Unvouched { segments, unread } = UNREACHABLE_TIMEOUT.scope(Duration::ZERO, looking).await;
-        for list in segments {
-            if self.manifests.is_lost(list, manifest.id()).await {
-                return Err(Error::Lost(format!("a list of its files, {list}, is damaged or missing")));
+        for segment in segments {
+            if self.manifests.is_lost(segment, manifest.id()).await {
+                return Err(Error::Lost(format!("{what}, {segment}, is damaged or missing")));
             }
         }
         unread.map_or(Ok(()), Err)
