@@ -1,7 +1,7 @@
 """A node is resident above its --memory-mib until its largest statement has stopped.
 
-Promise (docs/limits.md): "A node stays under `--memory-mib`". The same page admits a quarter more.
-Cause: the watchdog counts allocated bytes, and not the program's pages or the blocks that the allocator keeps.
+Promise (docs/limits.md): "A node stays under `--memory-mib`". The same page admits some more.
+Cause: the program's pages come back faster than they are given back.
 """
 from pathlib import Path
 

@@ -181,7 +181,8 @@ impl ShardTask {
                     if left.shards.is_empty() {
                         return Ok(None);
                     }
-                    coordinate(task.next_wave(left, shards_max)).await.map(Some)
+                    let wave = coordinate(task.next_wave(left, shards_max));
+                    scheduler::Account::current().await_others(wave).await.map(Some)
                 }
             });
             let batches = waves.map_ok(move |rows| {

@@ -150,6 +150,21 @@ impl Account {
         *self.rest.lock() = None;
     }
 
+    /// Waits for work that other nodes may be doing. They cannot know that the statement rests, so here that counts as computing.
+    pub async fn await_others<T>(&self, work: impl Future<Output = T>) -> T {
+        let counting = async {
+            loop {
+                tokio::time::sleep(OVERTIME_MAX).await;
+                self.stop_if_restless(OVERTIME_MAX);
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            never = counting => never,
+        }
+    }
+
     /// It has `used` this much of a processor since the watchdog last looked.
     pub(crate) fn stop_if_restless(&self, used: Duration) {
         let reason = self.rest.lock().as_mut().and_then(|rest| {

@@ -4,26 +4,30 @@
 //! |---|---|
 //! | Over a half | The process turns frugal (see [`resident`]), until it is back under a quarter. |
 //! | Over three quarters | Free blocks go back to the kernel at every look. |
-//! | Over all of it even so, or with seven eighths allocated | [`Caches`] give way. Once they are empty, the largest statement fails or [starts again](crate::Restartable), and the others go on. |
+//! | Near all of it, with the program's own pages | Those go back too. They are counted nowhere else, so no statement fails for them. |
+//! | Within a step of all of it even so, or with seven eighths allocated | [`Caches`] give way. Once they are empty, the largest statement fails or [starts again](crate::Restartable), and the others go on. |
 //!
 //! Operators that can spill have budgets of their own, and should never get that far. This is for whatever no budget foresaw.
 //!
 //! The watchdog looks at each tick, and so does any statement that has made the process grow by a step since the last look.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use exact::{Code, Error};
 use parking_lot::Mutex;
 
-use crate::{Account, first_in_line, resident};
+use crate::resident::{self, Resident};
+use crate::{Account, first_in_line};
 
 /// The part of the limit that is left for stacks, and for the free space between the allocator's blocks.
 const MARGIN_ONE_IN: usize = 8;
-/// The step, as a part of the limit. Over the limit it is as small as the smallest victim.
+/// The step, as a part of the limit. It is at most half of what is left, but as large as the smallest victim.
 const STEP_ONE_IN: usize = 32;
+/// A statement goes on to its next checkpoint, so it is stopped a step early. This is enough for the longest value and a copy.
+const STOPPING_BYTES_MAX: usize = 32 << 20;
 /// Stopping a statement that holds less than this part of the limit would not help, unless there are very many such.
 const VICTIM_ONE_IN_MIN: usize = 128;
 /// A statement that holds no more than this part of the limit is not to blame for a shortage.
@@ -32,7 +36,13 @@ const MODEST_ONE_IN_MIN: usize = 3;
 const CROWDED_ONE_IN_MIN: usize = 2;
 /// Under this limit a process is always frugal: its idle threads' huge pages alone could fill half of it.
 const LAVISH_LIMIT_BYTES_MIN: usize = 1 << 30;
+/// More than the program's file ever has resident.
+const PROGRAM_BYTES_MAX: usize = 160 << 20;
+/// About what one piece of work touches of it, where the kernel maps 2 MiB at a time.
+const PROGRAM_STEP_BYTES: usize = 40 << 20;
 
+/// Whether the program's pages could take the process past its limit.
+static IS_SHORT: AtomicBool = AtomicBool::new(false);
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// Two that looked at once would each stop a statement.
 static LOOKING: Mutex<Vec<Weak<dyn Caches>>> = Mutex::new(vec![]);
@@ -65,9 +75,11 @@ pub(crate) fn relieve() {
     let limit_bytes = memory_limit();
     let resident_bytes = shrink(limit_bytes);
     let allocated_bytes = governor::allocated_bytes();
-    let used_bytes = resident_bytes.max(allocated_bytes + limit_bytes / MARGIN_ONE_IN);
-    let step_one_in = if used_bytes > limit_bytes { VICTIM_ONE_IN_MIN } else { STEP_ONE_IN };
-    governor::set_alarm(allocated_bytes + limit_bytes / step_one_in, relieve);
+    let stopping_bytes = (limit_bytes / STEP_ONE_IN).min(STOPPING_BYTES_MAX);
+    let used_bytes = (resident_bytes + stopping_bytes).max(allocated_bytes + limit_bytes / MARGIN_ONE_IN);
+    let left_bytes = limit_bytes.saturating_sub(used_bytes);
+    let step_bytes = (left_bytes / 2).clamp(limit_bytes / VICTIM_ONE_IN_MIN, limit_bytes / STEP_ONE_IN);
+    governor::set_alarm(allocated_bytes + step_bytes, relieve);
     if used_bytes > limit_bytes {
         free(used_bytes - limit_bytes, limit_bytes, &caches);
     }
@@ -84,10 +96,9 @@ fn free(excess_bytes: usize, limit_bytes: usize, caches: &[Weak<dyn Caches>]) {
     }
 }
 
-/// Gives back free memory if that is due, and tells what is then resident.
+/// Gives back free memory if that is due, and tells what is then resident, without the program.
 fn shrink(limit_bytes: usize) -> usize {
-    let measure = || resident::bytes().unwrap_or_else(governor::allocated_bytes);
-    let resident_bytes = measure();
+    let resident_bytes = shrink_program(limit_bytes);
     if resident_bytes > limit_bytes / 2 || limit_bytes < LAVISH_LIMIT_BYTES_MIN {
         resident::set_frugal(true);
     } else if resident_bytes < limit_bytes / 4 {
@@ -97,7 +108,26 @@ fn shrink(limit_bytes: usize) -> usize {
         return resident_bytes;
     }
     resident::release();
-    measure()
+    shrink_program(limit_bytes)
+}
+
+/// Gives back the program's pages if a few more would pass the limit. Tells what is resident without them.
+fn shrink_program(limit_bytes: usize) -> usize {
+    let Some(Resident { own_bytes, file_bytes }) = resident::measure() else { return governor::allocated_bytes() };
+    let is_short = own_bytes > limit_bytes / 2 && limit_bytes.saturating_sub(own_bytes) < PROGRAM_BYTES_MAX;
+    IS_SHORT.store(is_short, Relaxed);
+    if is_short && own_bytes + file_bytes + PROGRAM_STEP_BYTES > limit_bytes {
+        resident::release_program();
+    }
+    own_bytes
+}
+
+/// For a thread between two pieces of work. Between two ticks, a new statement can touch half of the program.
+pub(crate) fn tidy() {
+    resident::join_release();
+    if IS_SHORT.load(Relaxed) {
+        shrink_program(memory_limit());
+    }
 }
 
 /// Stops the largest statements, until those that are stopping will free enough. All that their clients hold up count as

@@ -25,7 +25,7 @@ use tokio::runtime::Handle;
 
 use crate::job::Job;
 use crate::thread::OsThread;
-use crate::{CORES, Priority, resident, watchdog};
+use crate::{CORES, Priority, memory, watchdog};
 
 /// Statements and plans are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
@@ -256,7 +256,7 @@ impl Pool {
             worker.pause_if_owed();
             let _runtime = runtime.enter();
             task.run();
-            resident::join_release();
+            memory::tidy();
             worker.polls.fetch_add(1, SeqCst);
         }
     }

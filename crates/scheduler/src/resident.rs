@@ -24,8 +24,16 @@ thread_local! {
     static RELEASES_JOINED: Cell<u64> = const { Cell::new(0) };
 }
 
-/// The resident memory that is no file's, and that the kernel therefore cannot take back. Only Linux tells.
-pub(crate) fn bytes() -> Option<usize> {
+#[derive(Clone, Copy)]
+pub(crate) struct Resident {
+    /// What is no file's, and what the kernel therefore cannot take back.
+    pub own_bytes: usize,
+    /// The pages of the program's file, and of its libraries'.
+    pub file_bytes: usize,
+}
+
+/// Only Linux tells.
+pub(crate) fn measure() -> Option<Resident> {
     let mut text = [0; 160];
     let length = STATM.as_ref()?.read_at(&mut text, 0).ok()?;
     let mut pages = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1).map(str::parse::<usize>);
@@ -33,8 +41,35 @@ pub(crate) fn bytes() -> Option<usize> {
     let of_files = pages.next()?.ok()?;
     // SAFETY: the call takes no pointers.
     let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
-    Some(resident.saturating_sub(of_files) * page_bytes)
+    Some(Resident { own_bytes: resident.saturating_sub(of_files) * page_bytes, file_bytes: of_files * page_bytes })
 }
+
+/// Gives back the pages of the program's code and constants. Those that are still used come again from the kernel's cache.
+#[cfg(target_os = "linux")]
+pub(crate) fn release_program() {
+    unsafe extern "C" fn release(object: *mut libc::dl_phdr_info, _: usize, _: *mut libc::c_void) -> libc::c_int {
+        // SAFETY: the loader describes an object that is mapped. A part that was never writable has only what its file has,
+        // so it reads the same afterwards. The pages that it shares with other parts are left out.
+        unsafe {
+            let (object, page_bytes) = (&*object, libc::sysconf(libc::_SC_PAGESIZE) as usize);
+            for part in std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()) {
+                let address = (object.dlpi_addr + part.p_vaddr) as usize;
+                let start = address.next_multiple_of(page_bytes);
+                let end = (address + part.p_filesz as usize) / page_bytes * page_bytes;
+                if part.p_type == libc::PT_LOAD && part.p_flags & libc::PF_W == 0 && start < end {
+                    libc::madvise(start as *mut _, end - start, libc::MADV_DONTNEED);
+                }
+            }
+        }
+        // The program comes first, and this ends the walk.
+        1
+    }
+    // SAFETY: the callback keeps none of the pointers that it gets.
+    unsafe { libc::dl_iterate_phdr(Some(release), std::ptr::null_mut()) };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn release_program() {}
 
 /// A frugal process takes no new huge pages, and gives back parts of those that it has.
 pub(crate) fn set_frugal(is_frugal: bool) {
@@ -77,4 +112,20 @@ pub fn join_release() {
 pub fn release_memory() {
     // SAFETY: as above.
     unsafe { mi_collect(true) };
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_programs_pages_are_given_back_and_read_the_same_afterwards() {
+        static CONSTANTS: [u8; 32 << 20] = [1; 32 << 20];
+        let read = || assert!(std::hint::black_box(&CONSTANTS).iter().step_by(4096).all(|byte| *byte == 1));
+        read();
+        let before_bytes = measure().unwrap().file_bytes;
+        release_program();
+        assert!(measure().unwrap().file_bytes + CONSTANTS.len() / 2 < before_bytes);
+        read();
+    }
 }

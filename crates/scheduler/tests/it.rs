@@ -80,6 +80,14 @@ async fn a_timeout_or_a_cancel_ends_a_statement_that_computes_at_rest() {
 }
 
 #[tokio::test]
+async fn a_timeout_ends_a_statement_at_rest_for_which_others_compute() {
+    let account = Account::current();
+    account.rest(None, Some(Duration::ZERO));
+    let waiting = async { Account::current().await_others(std::future::pending::<Result<()>>()).await };
+    assert_eq!(spawn(Priority::Interactive, account.govern(waiting)).await.unwrap_err().code, Code::CANCELED);
+}
+
+#[tokio::test]
 async fn a_bound_ends_a_part_whether_it_computes_or_waits() {
     for work in [async { spin() }.boxed(), std::future::pending().boxed()] {
         let bounded = async { Account::current().within(Duration::from_millis(20), work).await };
