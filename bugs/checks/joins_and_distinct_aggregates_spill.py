@@ -2,7 +2,7 @@
 
 A client sees that in this: they give the right answer though their rows do not fit, and the node stays near its limit.
 The node's scratch folder must also have grown, or else the case is too small to show anything.
-More of them are shuffled, and refused: see `bugs/open/refused/shuffled_long_rows_do_not_spill.py`.
+More of them are shuffled: see `bugs/timed/shuffled_long_rows_do_not_spill.py`.
 """
 from concurrent.futures import ThreadPoolExecutor
 from lab import *

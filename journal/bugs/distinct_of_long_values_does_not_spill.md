@@ -11,7 +11,7 @@ Three million of 128 bytes were counted, and so was the million after `SET gathe
 as if every value had 12 bytes. So these rows came all at once.
 
 **Fix.** No row of a wave is read until it is whole. So a plain query gathers one that does not fit again, a quarter of its shards at a time, down to one
-(`dataflow/src/shards.rs`). The bound is the same, and nothing changes until it refuses. [Some long rows are still refused](shuffled_long_rows_do_not_spill.md).
+(`dataflow/src/shards.rs`). The bound is the same, and nothing changes until it refuses. [Shuffled rows had a bug of their own](shuffled_long_rows_do_not_spill.md).
 
 **Test.** `limits::rows_that_are_longer_than_was_guessed_come_in_smaller_waves` in `session`.
 

@@ -1,15 +1,16 @@
 # A `LIMIT` after a deep `OFFSET` runs out of memory
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the core's evaluator
 
-**How it showed.** `ORDER BY … OFFSET 300000 LIMIT 5` over six million rows got `53200` on 512 MiB. Without the `LIMIT` it was answered. A `LIMIT 400000` over a `UNION ALL` of 160 MB is planned as a sort too, and got the same on 256 MiB.
+**How it showed.** `ORDER BY … OFFSET 300000 LIMIT 5` over six million rows got `53200` on 512 MiB. Without the `LIMIT` it was answered. [A `LIMIT` over a `UNION ALL`](limit_over_a_large_union_runs_out_of_memory.md) fails for another reason.
 
-**Cause.** Not confirmed. Under a limit each shard sorts too, and past 100,000 rows those are whole sorts, which probably starve each other.
+**Cause.** A sort that has the whole pool spills by merging all its batches. The merge encodes their keys, and where all columns are keys it takes a little more than the sort had. That was refused.
+The guess that the shards' sorts starve each other was wrong: to count each only up to its share changed nothing.
 
-**Fix.** None yet. [Smaller waves](large_shard_can_never_be_purged_or_updated.md) do not help: it is the operators' memory that runs out. Leave the `LIMIT` out, and fetch from a cursor.
+**Fix.** A lone statement's merges may overdraw the pool by half (`table_executor/src/pool.rs`).
 
-**Test.** `bugs/open/refused/limit_after_a_deep_offset_runs_out_of_memory.py` is expected to fail.
+**Test.** `a_sort_can_merge_all_that_it_was_given_and_leaves_room_for_the_next`.
 
-**Cost.** None.
+**Cost.** A sort can take 15/32 of a node's memory while it spills, and not 10/32.

@@ -21,7 +21,7 @@ use crate::pools::{PriorityPools, Queue};
 use crate::stand_in::StandIns;
 use crate::warm::Asked;
 
-/// That one node coordinates. Each has every node hold a segment's worth of rows for each of its shards.
+/// That one node coordinates. Each has every node hold up to an eighth of its memory.
 const MAX_SHUFFLES: usize = 2;
 const MAX_WAITING_SHUFFLES: usize = 256;
 const SHUFFLE_QUANTUM: Duration = Duration::from_secs(30);

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use algebra::{Goal, Plan, Runs, Source, Stage, Staged};
 use exact::Result;
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use term_executor::Trace;
 
+use crate::budget::is_over_budget;
 use crate::input::{Input, Inputs, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::shards::ShardTask;
@@ -51,8 +53,31 @@ impl Flow {
 impl Dataflow {
     /// The rows of an optimised plan without `Vary` or parameters.
     pub async fn run(&self, plan: Plan, inputs: Inputs, executor: Executor) -> Result<Flow> {
-        let Staged { stages, .. } = self.stage(plan, &inputs, Goal::Answer)?;
-        self.run_stages(stages, inputs, executor).await
+        let run = |staged: Staged| self.run_stages(staged.stages, inputs.clone(), executor).boxed();
+        self.gathered_or_shuffled(plan, &inputs, executor, Goal::Answer, run).await
+    }
+
+    /// Stages a plan, and has it run. The planner knows the rows of a join's sides and not their bytes, so if what it has chosen
+    /// to gather does not fit, the plan is staged again with all the shuffles that it can have.
+    pub(crate) async fn gathered_or_shuffled<'a, T>(
+        &self,
+        plan: Plan,
+        inputs: &Inputs,
+        executor: Executor,
+        goal: Goal,
+        run: impl Fn(Staged) -> BoxFuture<'a, Result<T>>,
+    ) -> Result<T> {
+        let has_join = executor == Executor::Tables && plan.contains(&|node| matches!(node, Plan::Join { .. }));
+        let unstaged = has_join.then(|| plan.clone());
+        let staged = self.stage(plan, inputs, goal)?;
+        let shuffles_before = shuffles(&staged.stages);
+        match (run(staged).await, unstaged) {
+            (Err(error), Some(plan)) if is_over_budget(&error) => {
+                let staged = Dataflow { gather_limit_rows: 0, ..self.clone() }.stage(plan, inputs, goal)?;
+                if shuffles(&staged.stages) > shuffles_before { run(staged).await } else { Err(error) }
+            }
+            (outcome, _) => outcome,
+        }
     }
 
     /// As `run`, for a scenario, which waits for no silent node. If a shuffle is overdue or fails, the plan is also run
@@ -65,11 +90,11 @@ impl Dataflow {
     pub async fn run_awaited(&self, plan: Plan, inputs: Inputs, executor: Executor, goal: Goal) -> Result<Flow> {
         let awaited = Dataflow { is_awaited: true, ..self.clone() };
         let unstaged = stand_in::reads_shards(&inputs).then(|| plan.clone());
-        let Staged { stages, .. } = self.stage(plan, &inputs, goal)?;
-        match unstaged.filter(|_| stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }))) {
-            Some(plan) => awaited.run_with_stand_in(stages, plan, inputs, executor).boxed().await,
-            None => awaited.run_stages(stages, inputs, executor).await,
-        }
+        let run = |Staged { stages, .. }| match unstaged.as_ref().filter(|_| shuffles(&stages) > 0) {
+            Some(plan) => awaited.run_with_stand_in(stages, plan.clone(), inputs.clone(), executor).boxed(),
+            None => awaited.run_stages(stages, inputs.clone(), executor).boxed(),
+        };
+        self.gathered_or_shuffled(plan, &inputs, executor, goal, run).await
     }
 
     pub(crate) async fn run_stages(&self, stages: Vec<Stage>, inputs: Inputs, executor: Executor) -> Result<Flow> {
@@ -85,7 +110,7 @@ impl Dataflow {
         let cluster = &self.cluster;
         let mut lines = vec![];
         let staged = self.stage(plan, inputs, goal)?;
-        let moves_rows = staged.stages.iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }));
+        let moves_rows = shuffles(&staged.stages) > 0;
         for (number, stage) in staged.stages.iter().enumerate() {
             let needed = Step::new(self.clone(), stage.plan.clone(), inputs, Executor::Tables).shards_needed().len();
             lines.push(match (&stage.runs, cluster.shard_count(), cluster.node_count()) {
@@ -193,6 +218,10 @@ impl Dataflow {
         }
         Ok((Input::Waves(task), None, self.cluster.node_count()))
     }
+}
+
+fn shuffles(stages: &[Stage]) -> usize {
+    stages.iter().filter(|stage| matches!(stage.runs, Runs::Shuffled { .. })).count()
 }
 
 /// The stages that read one source.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use algebra::{Distribution, Goal, Plan, Staged};
 use cluster::Shard;
 use exact::Result;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use crate::input::{Input, Inputs, statistics};
@@ -38,7 +39,11 @@ impl Dataflow {
         if algebra::estimate_rows(&plan, &statistics(&inputs)) as u64 <= self.thresholds.shrink(GATHERED_ROWS_MAX) {
             return Ok(None);
         }
-        let Staged { stages, distribution } = self.stage(plan, &inputs, Goal::Table)?;
+        let run = |staged| self.last_stage(staged, inputs.clone()).boxed();
+        self.gathered_or_shuffled(plan, &inputs, Executor::Tables, Goal::Table, run).await
+    }
+
+    async fn last_stage(&self, Staged { stages, distribution }: Staged, inputs: Inputs) -> Result<Option<LastStage>> {
         if distribution == Distribution::Replicated {
             return Ok(None);
         }

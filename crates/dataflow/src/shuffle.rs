@@ -27,6 +27,9 @@ use crate::staging::{Staging, Written};
 use crate::step::Step;
 use crate::wire::{from_arrow, to_arrow};
 
+/// The segments that a receiver is filling take together this part of what a node has for the results of stages.
+const STAGED_ONE_IN: usize = 2;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sending {
     rows: ShardedRows,
@@ -106,6 +109,7 @@ impl Exchange for Repartition {
 
 async fn stage(dataflow: Dataflow, Receiving { write, types }: Receiving, arrival: Arrival) -> Result<Written> {
     let Arrival { mut rows, latency, present } = arrival;
+    let staged_bytes_max = dataflow.node.transit.limit_bytes() / STAGED_ONE_IN;
     let mut staging = Staging::new(
         Dataflow { cluster: dataflow.cluster.with_latency_class(latency).preferring(present), ..dataflow },
         write,
@@ -120,6 +124,12 @@ async fn stage(dataflow: Dataflow, Receiving { write, types }: Receiving, arriva
         let encoder = encoders.entry(shard).or_insert_with(|| Encoder::new(&types, &Layout::default()));
         for segment in encoder.push(&from_arrow(&batch, &types)) {
             push(shard, segment).await?;
+        }
+        if encoders.values().map(Encoder::staged_bytes).sum::<usize>() > staged_bytes_max
+            && let Some((shard, fullest)) = encoders.iter_mut().max_by_key(|(_, encoder)| encoder.staged_bytes())
+            && let Some(segment) = fullest.flush()
+        {
+            push(*shard, segment).await?;
         }
     }
     let mut summary = term_executor::Summary::default();

@@ -14,6 +14,8 @@ use crate::{Code, Column, Data, Error, Expr, Function, Result, Type, Value, Vect
 
 /// What the texts or numerics of one vector may take. Without a bound, a short statement could fill any memory.
 const MAX_VECTOR_BYTES: usize = 128 << 20;
+/// Rows whose values pass that on the way to their results are computed so many at a time, which allows each 1 MiB.
+const LONG_ROWS_AT_ONCE: usize = 128;
 /// Fewer calls on plain vectors are as quick one by one as they are fused.
 const FUSED_CALLS_MIN: usize = 3;
 /// Where an expression does not compile, its parts are tried, and theirs. This many failures in a row end that.
@@ -33,6 +35,7 @@ impl Expr {
             careful: false,
         }
         .evaluate(self)
+        .or_else(|error| self.evaluate_in_pieces(rows, input, error))
     }
 
     /// As [`Expr::evaluate`], for at least one row. `operands` supplies the same columns in whatever form they are held,
@@ -45,6 +48,27 @@ impl Expr {
     ) -> Result<Vector> {
         Batch { rows, input, fusing: Some(Fusing { operands, calls_min: 1, failures: 0 }), careful: false }
             .evaluate(self)
+            .or_else(|error| self.evaluate_in_pieces(rows, input, error))
+    }
+
+    /// For rows that have given this error together. Gives it back unless it was for their size.
+    #[cold]
+    fn evaluate_in_pieces(&self, rows: usize, input: &dyn Fn(Column) -> Vector, error: Error) -> Result<Vector> {
+        if error.code != Code::OUT_OF_MEMORY || rows <= LONG_ROWS_AT_ONCE {
+            return Err(error);
+        }
+        let columns = foldhash::HashMap::from_iter(self.columns().into_iter().map(|column| (column, input(column))));
+        let (mut pieces, mut bytes) = (vec![], 0);
+        for start in (0..rows).step_by(LONG_ROWS_AT_ONCE) {
+            let len = LONG_ROWS_AT_ONCE.min(rows - start);
+            let piece = self.evaluate(len, &|column| columns[&column].slice(start, len))?;
+            // A part of a text would keep all of it alive.
+            let piece = Vector::from_values(&Vec::from_iter(piece.values()), self.ty());
+            bytes += text_bytes(&piece);
+            check_size(bytes)?;
+            pieces.push(piece);
+        }
+        Ok(Vector::concat(&pieces, self.ty()))
     }
 }
 

@@ -7,6 +7,9 @@
 //! The pool can be overdrawn by a statement that has no rivals or is [first in line](first_in_line), and then only the node's
 //! limit bounds the sum. Such a statement is judged by its own operators. Its windows are judged apart from the rest, since a
 //! sort that has begun to hand its rows to a window can no longer spill to make room for them.
+//!
+//! The same goes for the merges of its sorts. To spill, a sort merges all its batches, which can take more than they did. Its
+//! last merge takes all that it is given, and keeps that while the other side of a join is sorted.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -23,8 +26,12 @@ pub(crate) const CROWDED_OUT: &str = "other statements hold the memory";
 const RIVALS_ONE_IN_MIN: usize = 16;
 /// The name under which a window reserves memory.
 pub(crate) const WINDOW: &str = "window";
-/// A lone statement's windows leave this part of the pool to its operators that can spill.
-const BESIDE_WINDOWS_ONE_IN: usize = 4;
+/// How the name begins under which one of DataFusion's sorts reserves memory for its merges.
+const MERGE: &str = "ExternalSorterMerge";
+/// A lone statement's windows and merges leave this part of the pool to its operators that can spill.
+const LEFT_ONE_IN: usize = 4;
+/// Its merges may take this part more than its sorts have had.
+const MERGES_OVERDRAW_ONE_IN: usize = 2;
 
 pub(crate) struct Pool {
     limit_bytes: usize,
@@ -42,6 +49,7 @@ struct Claim {
     account: Arc<Account>,
     can_spill: bool,
     is_window: bool,
+    is_merge: bool,
     bytes: usize,
 }
 
@@ -96,11 +104,18 @@ impl Pool {
     fn has_room_alone(&self, state: &State, reservation: &MemoryReservation, bytes: usize) -> bool {
         let asking = &state.claims[&reservation.consumer().id()];
         let is_own = |claim: &Claim| claim.account.id() == asking.account.id();
-        let mut usage = state.usage_of(|claim| is_own(claim) && claim.is_window == asking.is_window);
+        if asking.is_merge {
+            let overdrawn = |bytes: usize| bytes + bytes / MERGES_OVERDRAW_ONE_IN;
+            let usage = state.usage_of(|claim| is_own(claim) && !claim.is_window);
+            return asking.bytes + bytes <= overdrawn(self.limit_bytes / LEFT_ONE_IN)
+                || usage.total_bytes() + bytes <= overdrawn(self.limit_bytes);
+        }
+        let counts = |claim: &Claim| claim.is_window == asking.is_window && !(claim.is_merge && asking.can_spill);
+        let mut usage = state.usage_of(|claim| is_own(claim) && counts(claim));
         if asking.can_spill {
-            let with_windows_bytes = state.usage_of(is_own).fixed_bytes;
-            let fixed_bytes_max = self.limit_bytes - self.limit_bytes / BESIDE_WINDOWS_ONE_IN;
-            usage.fixed_bytes = usage.fixed_bytes.max(with_windows_bytes.min(fixed_bytes_max));
+            let all_fixed_bytes = state.usage_of(is_own).fixed_bytes;
+            let fixed_bytes_max = self.limit_bytes - self.limit_bytes / LEFT_ONE_IN;
+            usage.fixed_bytes = usage.fixed_bytes.max(all_fixed_bytes.min(fixed_bytes_max));
         }
         self.has_room(&usage, reservation, bytes)
     }
@@ -136,6 +151,7 @@ impl MemoryPool for Pool {
             account: Account::current(),
             can_spill: consumer.can_spill(),
             is_window: consumer.name() == WINDOW,
+            is_merge: consumer.name().starts_with(MERGE),
             bytes: 0,
         };
         let mut state = self.state.lock();
@@ -192,6 +208,21 @@ impl fmt::Display for Pool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_sort_can_merge_all_that_it_was_given_and_leaves_room_for_the_next() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(Pool::new(1600));
+        let merge = || MemoryConsumer::new(MERGE).register(&pool);
+        let statement = async {
+            let (first, second) = (merge(), merge());
+            first.try_grow(2400).unwrap();
+            MemoryConsumer::new("sort").with_can_spill(true).register(&pool).try_grow(400).unwrap();
+            second.try_grow(400).unwrap();
+            assert!(first.try_grow(1).is_err() && second.try_grow(400).is_err());
+            exact::Result::<_>::Ok(())
+        };
+        Account::of(2).govern(statement).await.unwrap();
+    }
 
     #[tokio::test]
     async fn a_statement_that_was_crowded_out_goes_before_newcomers_but_lets_small_ones_by() {

@@ -75,6 +75,8 @@ async fn a_short_statement_cannot_fill_the_memory_with_long_values() {
     for value in ["repeat('x', 10000000 + n::int)", "n || repeat('x', 10000000)"] {
         assert_eq!(client.code(&format!("SELECT max({value}) FROM t")).await, "53200", "{value}");
     }
+    // These are long only on the way.
+    assert_eq!(client.run("SELECT sum(length(right(n || repeat('x', 19000), 20))) FROM t").await, "200000");
     assert_eq!(client.code("SELECT replace(repeat('x', 1000000), 'x', repeat('y', 1000000))").await, "54000");
 }
 
@@ -112,4 +114,16 @@ async fn rows_that_are_longer_than_was_guessed_come_in_smaller_waves() {
         let texts = format!("SELECT count(DISTINCT repeat(md5(n::text), 5)) FROM {table}");
         assert_eq!(client.run(&texts).await, rows.to_string());
     }
+}
+
+#[tokio::test]
+async fn a_join_of_long_rows_is_shuffled_if_no_side_can_be_copied() {
+    let node = Node::start_with(|options| options.memory_bytes = 2 * LITTLE_MEMORY_BYTES).await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (n integer, k integer, note text)").await;
+    for first in (0..160_000).step_by(20_000) {
+        let rows = format!("SELECT n, n + 1, repeat(md5(n::text), 5) FROM generate_series({first}, {first} + 19999) n");
+        client.run(&format!("INSERT INTO t {rows}")).await;
+    }
+    assert_eq!(client.run("SELECT count(*) FROM t a JOIN t b USING (k) WHERE a.note <= b.note").await, "160000");
 }

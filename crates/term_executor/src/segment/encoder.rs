@@ -129,17 +129,26 @@ impl Encoder {
                 .zip(&batch.columns)
                 .for_each(|(column, vector)| column.push(&vector.slice(start, len)));
             (self.rows, start) = (self.rows + len, start + len);
-            let bytes: usize = self.columns.iter().map(Staging::size_bytes).sum();
-            if self.rows == rows_max || bytes >= self.staged_bytes_max {
+            if self.rows == rows_max || self.staged_bytes() >= self.staged_bytes_max {
                 segments.push(self.seal());
             }
         }
         segments
     }
 
+    /// What the rows take that are in no segment yet.
+    pub fn staged_bytes(&self) -> usize {
+        self.columns.iter().map(Staging::size_bytes).sum()
+    }
+
+    /// A segment of those rows, if there are any.
+    pub fn flush(&mut self) -> Option<Bytes> {
+        (self.rows > 0).then(|| self.seal())
+    }
+
     /// The last segment, unless it would be empty, and what is known of all rows pushed.
     pub fn finish(mut self) -> (Option<Bytes>, Summary) {
-        ((self.rows > 0).then(|| self.seal()), self.summary)
+        (self.flush(), self.summary)
     }
 
     fn seal(&mut self) -> Bytes {

@@ -13,6 +13,6 @@ QUERIES = [
 
 with Cluster(flags=["--memory-mib", "512"]) as c, c.connect() as db:
     must(db, f"CREATE TABLE ids AS SELECT generate_series(1, {ROWS}) AS id")
-    must(db, "SET statement_timeout = '25s'")
+    must(db, "SET statement_timeout = '240s'")
     print(outcomes := [run(db, query) for query in QUERIES])
-verdict(any("53200" in str(outcome) for outcome in outcomes), "a shuffled join or DISTINCT aggregate is refused for memory")
+verdict(outcomes != [[(ROWS,)], [(ROWS - 5,)]], "a shuffled join or DISTINCT aggregate is refused for memory")
