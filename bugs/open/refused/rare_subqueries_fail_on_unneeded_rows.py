@@ -8,7 +8,6 @@ from lab import Cluster, must, postgres, run, same, verdict
 
 TABLES = "CREATE TABLE t (id int, n numeric); INSERT INTO t VALUES (1, 0), (2, 5)"
 QUERIES = [
-    "SELECT q FROM (SELECT n, sum((SELECT sum(other.id / t.n) FROM t other)) AS q FROM t GROUP BY n) s WHERE n > 0",
     "SELECT (SELECT sum(r) FROM (SELECT DISTINCT 10 / n AS r, 7 AS k FROM t) w WHERE k = t.id) FROM t",
     """SELECT q FROM (SELECT id, 2 IN (SELECT r FROM (SELECT DISTINCT id AS k, 10 / n AS r FROM t) w WHERE k = t.id) AS q
        FROM t UNION ALL SELECT 7, true) s WHERE id <> 1""",

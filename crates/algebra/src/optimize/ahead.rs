@@ -11,7 +11,7 @@ use std::collections::HashMap;
 
 use exact::{Column, Expr, Function};
 
-use super::conditions::{conjuncts, reads_only, rejects_nulls, substituted};
+use super::conditions::{conjuncts, on_keys, reads_only, rejects_nulls, substituted};
 use crate::gate::may_be_tested_once;
 use crate::one_time::length_of_test;
 use crate::sieve::reads_floats;
@@ -37,7 +37,9 @@ pub(crate) fn test_ahead(plan: &mut Plan, mut above: Vec<Expr>, is_wanted: &impl
         Plan::Filter { conditions, .. } => vec![after(conditions, &above)],
         Plan::Extend { column, value, .. } => vec![with_values(&above, HashMap::from([(*column, value.clone())]))],
         Plan::Series { input, .. } => vec![passing(&above, &input.columns())],
-        Plan::Aggregate { keys, .. } => vec![passing(&above, keys)],
+        Plan::Aggregate { input, keys, aggregates, .. } => {
+            vec![passing(&Vec::from_iter(above.into_iter().map(|it| on_keys(it, input, keys, aggregates))), keys)]
+        }
         Plan::Window { window, .. } => vec![passing(&above, &window.partition)],
         Plan::Union { inputs, columns } => {
             let own = |input: &Plan| columns.iter().copied().zip(input.columns().into_iter().map(Expr::from)).collect();

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use exact::{Column, Expr, Function, Result, Value};
+use exact::{Aggregate, Column, Expr, Fold, Function, Result, Value};
 
 use crate::{JoinKind, Plan, Source, Sources};
 
@@ -71,6 +71,45 @@ pub(super) fn on_masked_value(conditions: &[Expr], column: Column, value: &Expr)
         !condition.can_fail() && reads_only(condition, &[column]) && rejects_nulls(condition, &[column])
     };
     conditions.iter().filter(demands).map(|condition| substituted(condition.clone(), &unmasked)).collect()
+}
+
+/// A group shows one of the spellings of its key, as in `min(n)` for the key `canonical(n)`. A condition that only compares
+/// such values is made to read the keys, so that it can be tested before the `input` is grouped.
+pub(super) fn on_keys(condition: Expr, input: &Plan, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Expr {
+    fn compared(expr: &Expr, key_of: &impl Fn(&Column) -> Option<Column>) -> Expr {
+        use Function::{Abs, Add, And, In, IsNull, Multiply, Negate, Not, Or, Same, Subtract};
+        match expr {
+            Expr::Column(column) => key_of(column).unwrap_or(*column).into(),
+            Expr::Call { function, args, ty }
+                if function.is_comparison()
+                    || matches!(function, And | Or | Not | Same | IsNull | In(_))
+                    || (matches!(function, Add | Subtract | Multiply | Negate | Abs) && ty.is_numeric()) =>
+            {
+                let args = args.iter().map(|arg| compared(arg, key_of)).collect();
+                Expr::Call { function: function.clone(), args, ty: *ty }
+            }
+            other => other.clone(),
+        }
+    }
+    let key_of = |column: &Column| {
+        let (_, shown) = aggregates.iter().find(|(own, it)| own == column && it.fold == Fold::Min)?;
+        keys.iter().copied().find(|key| key.ty == column.ty && spelling_of(input, *key) == Some(&shown.argument))
+    };
+    Some(compared(&condition, &key_of)).filter(|it| reads_only(it, keys)).unwrap_or(condition)
+}
+
+/// What the column is the canonical form of, in each of the plan's rows.
+fn spelling_of(plan: &Plan, key: Column) -> Option<&Expr> {
+    match plan {
+        Plan::Extend { column, value, .. } if *column == key => {
+            value.args().first().filter(|_| matches!(value, Expr::Call { function: Function::Canonical, .. }))
+        }
+        Plan::Join { kind: JoinKind::Full, .. } => None,
+        Plan::Extend { .. } | Plan::Filter { .. } | Plan::Keep { .. } | Plan::Join { .. } => {
+            spelling_of(plan.inputs()[0], key)
+        }
+        _ => None,
+    }
 }
 
 pub(super) fn reads_only(expr: &Expr, columns: &[Column]) -> bool {

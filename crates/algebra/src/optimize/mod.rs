@@ -64,6 +64,8 @@ impl Optimizer<'_> {
     fn leaf(self, plan: Plan, conditions: Vec<Expr>) -> Result<Plan> {
         Ok(match plan {
             Plan::Aggregate { input, keys, aggregates, additive } if !keys.is_empty() => {
+                let on_keys = |c| if self.careful { c } else { conditions::on_keys(c, &input, &keys, &aggregates) };
+                let conditions = conditions.into_iter().map(on_keys).collect();
                 let (below, above) = conditions::split(conditions, true, |c| conditions::reads_only(c, &keys));
                 let input = Box::new(self.filtered(*input, below)?);
                 Plan::Aggregate { input, keys, aggregates, additive }.filter(above)
