@@ -366,7 +366,8 @@ Scenarios were held to PostgreSQL's text, and sweeps to their points asked alone
 | a6d76302 | from each of those three; from 23500000, 23600000, 23700000 | 3,178 | 681 | 1,492 | none |
 
 Each of the three read only the day of a timestamp, which is what b4210059 had mended meanwhile. In 26 questions about a few customers we answered, while PostgreSQL, which was made to compute
-every customer, failed. They were not looked into.
+every customer, failed. That script is gone, so the question was put again: 240 scenarios on six such shapes, each with a value that fails for one customer or plan.
+Every outcome was PostgreSQL's for the query as it is written. Where we answered and PostgreSQL failed behind a fence, the failing row was that of a customer whom the question leaves out, and PostgreSQL answers without the fence.
 
 ### Other checks of b6ad5b20
 

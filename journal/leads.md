@@ -4,21 +4,16 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
-- A sort-merge join compares intervals as text. Joins of three million rows were right, but nobody confirmed that they took that join.
-- In [26 questions about a few customers](fuzzing.md) we answered where PostgreSQL failed. Nobody has looked whose row fails.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
 - A scenario's outer join can insert NULL into a `NOT NULL` column that is newer than its capture.
 
 ## Could hang or starve
 
 - One lost piece voids a level that lies beside its shards, and the scans that follow starve its remaking. That may be why [scans back up](bugs/scans_back_up_during_repair.md). A trial showed it only at times, and its control has failed.
-- Neither a cancel nor `statement_timeout` stops a portal between two fetches if only other nodes compute for it, since only the session's node knows that it rests.
-- A capture of a `CUBE` of 12 keys with `WHY NOT` leaves its node busy long after it has returned.
+- A capture of a `CUBE` of 12 keys with `WHY NOT` leaves its node busy long after it has returned. Five such captures, of 10 and 300 rows, did not.
 - Above 48 nodes, loads may be refused when a whole zone's disks fill.
 - Writes stalled for 31 and 45 s when a loss of packets moved to another zone.
 
 ## Could be refused
 
-- `DROP ROLE a, b`, since one commit cannot remove several accounts; `BETWEEN SYMMETRIC`.
-- A sum over a text of 19 kB in each row, on the tables, though its capture answers.
-- A `MERGE` of 600,000 short rows, with `53200` on 512 MiB.
+- `DROP ROLE a, b`, since one commit cannot remove several accounts.

@@ -1,6 +1,6 @@
 # A constant fails in the unread column of a subquery that limits or picks its rows
 
-State: open
+State: mended
 Class: refused
 
 Found by: a developer
@@ -9,8 +9,9 @@ Found by: a developer
 
 **Cause.** We break ties by all of such a subquery's columns, so the plan reads the one that fails.
 
-**Fix.** [That of the other subqueries](unneeded_aggregate_fails_on_a_constant.md) leaves a column that is a key of a sort, since it cannot tell a written key from one that breaks ties. Nothing else was tried. Leave out the column.
+**Fix.** A column whose constant fails breaks no ties, in a sort or in a window (`PlanBuilder::with_values`). Then [the rule of the other subqueries](unneeded_aggregate_fails_on_a_constant.md) drops it.
+One in a scalar subquery fails without a limit too, and is among [the small differences](small_differences_from_postgresql.md).
 
-**Test.** `bugs/open/refused/unread_constant_fails_under_a_limit.py`.
+**Test.** `golden/constant_in_a_filtered_order.slt`.
 
-**Cost.** None.
+**Cost.** A sorted query's columns that can fail are folded once more while it is bound.

@@ -11,6 +11,7 @@ STATEMENTS = [
     "SELECT CASE WHEN current_date > '2020-01-01' THEN 1 ELSE 1/0 END FROM t",
     "SELECT EXISTS (SELECT avg(1 / (current_date - current_date)) FROM v)",
     "SELECT EXISTS (SELECT EXISTS (SELECT sum(1 / 0) FROM v))",
+    "SELECT n FROM (SELECT n, (SELECT 1 / 0) FROM v) q",
     "ALTER TABLE t ALTER note TYPE varchar(1)",
     "SELECT pg_get_viewdef(oid, true) FROM pg_class WHERE relname = 'v'",  # psql's \d+
     "SET search_path = pg_catalog, public; CREATE TABLE u (n integer)",

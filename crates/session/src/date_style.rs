@@ -27,27 +27,29 @@ pub(crate) fn dates(resolver: &Resolver, written: &Statement, resolved: &Resolve
     if is_all_its_own {
         return Ok(Dates { has_day_first: true, refuses_casts: true });
     }
-    let in_argument = |argument: &Argument| {
-        let text: &str = match argument {
-            Argument::Untyped(Some(text)) | Argument::Array(Some(text), _) | Argument::Character(text) => text,
-            Argument::Typed(exact::Value::Text(text), _) => text,
-            _ => return None,
-        };
-        ordered_date_in_string(text).map(str::to_owned)
-    };
+    let texts = || resolver.arguments.iter().filter_map(text_of);
     if let Some(date) =
-        ordered_date_in_statement(&written.text).or_else(|| resolver.arguments.iter().find_map(in_argument))
+        ordered_date_in_statement(&written.text).or_else(|| texts().find_map(ordered_date_in_string).map(str::to_owned))
     {
         let what =
             format!("under DateStyle DMY, \"{date}\" in a definition, or beside a view, a scenario or a capture,");
         return Err(Error::unsupported(what)
             .with_hint("Write a date as 2026-04-01. If it is no date, RESET DateStyle for this statement."));
     }
-    let refuses_casts = casts_to_date(&written.text);
+    // An argument may be the statements of a `what_if`, or the condition of a question.
+    let refuses_casts = casts_to_date(&written.text) || texts().any(casts_to_date);
     // The expressions of these are not bound by the statement's binder.
     if refuses_casts && matches!(written.command, CreateTable(_) | AlterTable(_) | CreateScenario(_) | AlterCapture(_))
     {
         return Err(Dates::refusal_of_cast());
     }
     Ok(Dates { has_day_first: false, refuses_casts })
+}
+
+fn text_of(argument: &Argument) -> Option<&str> {
+    match argument {
+        Argument::Untyped(Some(text)) | Argument::Array(Some(text), _) | Argument::Character(text) => Some(text),
+        Argument::Typed(exact::Value::Text(text), _) => Some(text),
+        _ => None,
+    }
 }

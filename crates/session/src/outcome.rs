@@ -37,6 +37,8 @@ pub struct Description {
     pub arrays: BTreeMap<usize, Type>,
     /// The places of those that got their type from the statement. Any other that was not declared is text for want of one.
     pub inferred: BTreeSet<usize>,
+    /// Those to which the statements of its scenario give different types, each with one that holds all their values or members.
+    pub shared: BTreeMap<usize, Type>,
     /// Absent if the statement returns no rows.
     pub fields: Option<Vec<Field>>,
 }
@@ -48,6 +50,7 @@ impl Description {
             parameters: binder.argument_types(),
             arrays: binder.array_arguments(),
             inferred: binder.inferred_arguments(),
+            shared: binder.shared_arguments(),
             fields: None,
         }
     }

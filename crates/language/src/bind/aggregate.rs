@@ -143,7 +143,12 @@ impl Binder<'_> {
                     return Err(no_such_function(name, "…").with_hint("It takes one argument."));
                 };
                 let operand = self.operand(argument)?;
-                self.typing.typed(operand, if function.takes(Type::Text) { Type::Text } else { Type::Bool })?
+                let preferred = match function {
+                    AggregateFunction::Dispersion { .. } => Type::Float8,
+                    _ if function.takes(Type::Text) => Type::Text,
+                    _ => Type::Bool,
+                };
+                self.typing.typed(operand, preferred)?
             }
         };
         let adds_up = matches!(function, AggregateFunction::Plain(Fold::Sum) | AggregateFunction::Average);

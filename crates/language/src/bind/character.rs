@@ -93,6 +93,7 @@ impl Binder<'_> {
     pub(super) fn text_type_as_written(&self, expr: &ast::Expr) -> TextType {
         governor::checkpoint();
         let of_name = |path: &[ast::Ident]| match self.scopes.look_up(path) {
+            Ok(value) if path.len() == 1 => self.declarations.text_type_of_bare(value),
             Ok(value) => self.declarations.text_type(value),
             Err(_) => TextType::TextOrVarchar,
         };

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use exact::{Column, Columns, Expr, Function, Type};
+use exact::{Column, Expr, Function, Type};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use sqlparser::ast;
@@ -48,8 +48,9 @@ impl Declared {
 #[derive(Default)]
 pub(super) struct Declarations {
     by_column: BTreeMap<Column, Declared>,
-    /// Those that `USING` has merged with one declared otherwise. They keep their limit only behind their table's name.
-    pub lifted: Columns,
+    /// Those that `USING` has merged with one declared otherwise, with the merged column's type. They keep their limit only
+    /// behind their table's name.
+    pub lifted: BTreeMap<Column, TextType>,
     text_types: BTreeMap<Column, TextType>,
 }
 
@@ -72,10 +73,22 @@ impl Declarations {
             other => matches!(other, Expr::Call { function: Function::Unpadded, .. }),
         };
         match value {
-            Expr::Column(column) if !self.lifted.contains(column) => of_column(column),
+            Expr::Column(column) if !self.lifted.contains_key(column) => of_column(column),
             // `USING` has merged it with another.
             _ if value.contains(&is_character) => TextType::MaybeCharacter,
+            Expr::Column(column) if self.lifted[column] == of_column(column) => of_column(column),
+            Expr::Call { function: Function::Coalesce, args, .. } => self.text_type_of_bare(&args[0]),
             _ => TextType::TextOrVarchar,
+        }
+    }
+
+    /// The same for a name without a table.
+    pub fn text_type_of_bare(&self, value: &Expr) -> TextType {
+        match (value, self.text_type(value)) {
+            (Expr::Column(column), own @ TextType::TextOrVarchar) => {
+                self.lifted.get(column).copied().filter(|merged| !merged.may_be_character()).unwrap_or(own)
+            }
+            (_, own) => own,
         }
     }
 
@@ -95,7 +108,7 @@ impl Declarations {
 
     /// That of what a name without a table stands for.
     pub fn of_bare(&self, value: &Expr) -> Option<Declared> {
-        self.of(value).filter(|_| !matches!(value, Expr::Column(column) if self.lifted.contains(column)))
+        self.of(value).filter(|_| !matches!(value, Expr::Column(column) if self.lifted.contains_key(column)))
     }
 
     /// That of what a name stands for.

@@ -247,7 +247,10 @@ impl Binder<'_> {
         match (op, negated_number(operand)) {
             (UnaryOperator::Minus, Some(number)) => Expr::number(&number),
             (UnaryOperator::Minus, _) => self.call(Function::Negate, [operand]),
-            (UnaryOperator::Plus, _) => match self.expr(operand)? {
+            (UnaryOperator::Plus, _) => match self
+                .operand(operand)
+                .and_then(|it| self.typing.typed(it, Type::Float8))?
+            {
                 value if value.ty().is_number() || value.ty().is_float() => {
                     if let Some(costs) = self.costs().filter(|_| !value.columns().is_empty()) {
                         costs.pluses.push(value.clone());

@@ -351,7 +351,7 @@ fn merge(
         let mut pair = || {
             let (left, right): (Expr, Expr) = (take(&mut left.columns, "left")?, take(&mut right.columns, "right")?);
             let ty = common_type([left.ty(), right.ty()].into_iter(), "JOIN/USING")?;
-            let [of_left, of_right] = [&left, &right].map(|side| declarations.text_type(side));
+            let [of_left, of_right] = [&left, &right].map(|side| declarations.text_type_of_bare(side));
             let beside = |side: &Expr, own: TextType, other: TextType| match own {
                 TextType::Varchar | TextType::TextOrVarchar if other.may_be_character() => unpadded(side.clone()),
                 _ => Ok(side.clone()),
@@ -365,7 +365,8 @@ fn merge(
                 [&left, &right].map(|side| side.ty().is_numeric() && declarations.of_bare(side).is_none());
             let limits = [&left, &right].map(|side| declarations.of_bare(side));
             if limits[0] != limits[1] || (limits[0].is_none() && of_left != of_right) {
-                declarations.lifted.extend([left.columns(), right.columns()].into_iter().flatten());
+                let columns = [left.columns(), right.columns()].into_iter().flatten();
+                declarations.lifted.extend(columns.map(|column| (column, of_left)));
             }
             let is_made_a_character = ty == Type::Text && of_left.may_be_character() && !of_right.may_be_character();
             // The merged column has the left side's type, also where its value is the right side's.

@@ -207,7 +207,7 @@ impl Binder<'_> {
                         }
                     });
                     let Some(text) = text else {
-                        self.typing.arrays.extend(argument.map(|at| (at, ty.unwrap_or(wanted))));
+                        argument.into_iter().for_each(|at| self.typing.note_array(at, ty.unwrap_or(wanted)));
                         return Ok(None);
                     };
                     let typed = |member| match ty {

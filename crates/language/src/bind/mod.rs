@@ -383,6 +383,11 @@ impl<'a> Binder<'a> {
         self.typing.inferred_arguments()
     }
 
+    /// Those to which several statements have given different types, each with one that holds all their values or members.
+    pub fn shared_arguments(&self) -> BTreeMap<usize, Type> {
+        self.typing.shared_arguments()
+    }
+
     /// Those of the pending arguments that stand for an array, by their places, each with the type of its members.
     pub fn array_arguments(&self) -> BTreeMap<usize, Type> {
         self.typing.arrays.clone()

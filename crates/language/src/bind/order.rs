@@ -209,15 +209,15 @@ impl Binder<'_> {
         let mut keys = WindowKeys { partition, order: tail.items(columns, places).split_off(leading) };
         // Ties are broken as relaxed SQL spells it out, unless a query further in has asked for an order.
         if keys.order.is_empty() && !places.is_empty() && !is_sorted(&plan) {
-            keys.order = self.tie_breakers_among(&columns[..width]);
+            keys.order = self.tie_breakers_among(&plan, &columns[..width]);
         }
         let (plan, number) = self.builder.ranked(plan, WindowFunction::RowNumber, &keys, columns)?;
         Ok(plan.filter(vec![boolean_call(Function::LessOrEqual, vec![number.into(), bigint(1)])]))
     }
 
-    fn tie_breakers_among(&self, columns: &[Column]) -> Vec<OrderItem> {
-        let with_values = columns.iter().filter(|column| !self.builder.lacking.contains_key(column));
-        with_values.map(|column| OrderItem::ascending((*column).into())).collect()
+    fn tie_breakers_among(&self, plan: &Plan, columns: &[Column]) -> Vec<OrderItem> {
+        let with_values = self.builder.with_values(plan, columns.to_vec());
+        with_values.into_iter().map(|column| OrderItem::ascending(column.into())).collect()
     }
 
     /// Sorts by the columns at `places` and then by the others among the first `width`, limits, and keeps only those.
@@ -244,7 +244,7 @@ impl Binder<'_> {
             keys = inherited_order(&mut plan, Twins::Together, &mut self.builder);
         }
         if is_inherited || !order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
-            let others = self.tie_breakers_among(&columns[..width]);
+            let others = self.tie_breakers_among(&plan, &columns[..width]);
             for OrderItem { value, descending, nulls_first } in
                 order.into_iter().chain(others).unique_by(|item| item.value.clone())
             {

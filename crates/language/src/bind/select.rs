@@ -327,11 +327,13 @@ impl Binder<'_> {
             notes.stars.extend(star_position(star).zip(list.map(|list| list.join(", "))));
         }
         columns.iter().for_each(|(_, value)| self.scopes.mention(value, start(options.wildcard_token.0.span)));
-        let declared = if matches!(star, SelectItem::Wildcard(_)) { Declarations::of_bare } else { Declarations::of };
+        let is_bare = matches!(star, SelectItem::Wildcard(_));
+        let declared = if is_bare { Declarations::of_bare } else { Declarations::of };
+        let text_type = if is_bare { Declarations::text_type_of_bare } else { Declarations::text_type };
         let target = |(name, value)| Target {
             declared: declared(&self.declarations, &value),
             limit: self.limit_from_below(&value, declared(&self.declarations, &value)),
-            text_type: self.declarations.text_type(&value),
+            text_type: text_type(&self.declarations, &value),
             ..Target::new(name, value)
         };
         Ok(columns.into_iter().map(target).collect())

@@ -49,6 +49,8 @@ pub(super) struct Typing<'a> {
     pub arguments: &'a [Argument],
     /// The type that each argument's first use gave it.
     inferred: Vec<Option<Type>>,
+    /// For each argument or its members: a type that holds its values in all statements so far, and whether they differ in type.
+    widest: Vec<Option<(Type, bool)>>,
     /// As `inferred`, but of the statement at hand, of which a scenario has several. Later uses have this type too.
     settled: Vec<Option<Type>>,
     /// As `settled`, of the members of those that have been used as arrays.
@@ -75,6 +77,7 @@ impl<'a> Typing<'a> {
         Typing {
             arguments,
             inferred: vec![None; arguments.len()],
+            widest: vec![None; arguments.len()],
             settled: vec![None; arguments.len()],
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
             settled_arrays: Default::default(),
@@ -137,6 +140,28 @@ impl<'a> Typing<'a> {
     /// The places of the arguments that some use has given a type.
     pub(super) fn inferred_arguments(&self) -> std::collections::BTreeSet<usize> {
         (0..self.inferred.len()).filter(|at| self.inferred[*at].is_some() || self.arrays.contains_key(at)).collect()
+    }
+
+    fn widen(&mut self, argument: usize, ty: Type) {
+        let (widest, differs) = self.widest[argument].get_or_insert((ty, false));
+        *differs |= widest.oid_and_size() != ty.oid_and_size();
+        *widest = match widest.common(ty) {
+            // A float would round what another statement takes exactly.
+            Some(_) if widest.is_float() != ty.is_float() => Type::Numeric,
+            common => common.unwrap_or(*widest),
+        };
+    }
+
+    /// Notes that a pending argument is used as an array of this type.
+    pub(super) fn note_array(&mut self, argument: usize, of_members: Type) {
+        self.arrays.insert(argument, of_members);
+        self.widen(argument, of_members);
+    }
+
+    /// The arguments to which several statements give different types, each with one that holds all their values or members.
+    pub(super) fn shared_arguments(&self) -> std::collections::BTreeMap<usize, Type> {
+        let differing = |(at, widest): (usize, &Option<(Type, bool)>)| Some((at, widest.filter(|it| it.1)?.0));
+        self.widest.iter().enumerate().filter_map(differing).collect()
     }
 
     /// The expression with its constant parts computed, if they can be yet.
@@ -293,6 +318,7 @@ impl<'a> Typing<'a> {
                 return Err(error.at(untyped.position));
             }
             self.inferred[argument].get_or_insert(read_as);
+            self.widen(argument, read_as);
         }
         match &untyped.text {
             Some(text) => self.dates.quoted(text, read_as).map_err(|error| error.at(untyped.position)),

@@ -186,6 +186,22 @@ impl PlanBuilder {
         fence::put_up(&mut plan, &self.fences.keys().copied().collect());
         self.repeatable(plan)
     }
+
+    /// Those of a plan's columns that can break ties. One whose constant fails either fails the statement, or is
+    /// [dropped](without_unread_failures).
+    pub fn with_values(&self, plan: &Plan, mut columns: Vec<Column>) -> Vec<Column> {
+        columns.retain(|column| !self.lacking.contains_key(column));
+        plan.walk(&mut |node| {
+            if let Plan::Extend { column, value, .. } = node
+                && columns.contains(column)
+                && value.can_fail()
+                && value.clone().simplify().is_err()
+            {
+                columns.retain(|other| other != column);
+            }
+        });
+        columns
+    }
 }
 
 /// PostgreSQL drops a subquery's column that is `unmentioned` before it folds constants, unless the subquery itself needs it.

@@ -149,8 +149,8 @@ impl PlanBuilder {
         let inherits = windows.iter().any(keeps_order) && (is_sorted(&plan) || is_listed(&plan));
         let inherited = if inherits { inherited_order(&mut plan, twins, self) } else { Vec::new() };
         self.inherited_keys.extend(inherited.iter().map(|key| key.column));
-        let mut available = plan.columns();
-        available.retain(|column| !self.lacking.contains_key(column));
+        let breaks_ties = windows.iter().any(PendingWindow::depends_on_order_of_peers);
+        let available = if breaks_ties { self.with_values(&plan, plan.columns()) } else { Vec::new() };
         let mut rows = Computed { builder: self, plan, columns: HashMap::new() };
         // Once a window has told two rows apart, the next may no longer take either for the other.
         let mut told_apart = Vec::new();

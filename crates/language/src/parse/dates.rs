@@ -45,13 +45,17 @@ pub fn casts_to_date(text: &str) -> bool {
     let is_type = |token: &Token| ["date", "timestamp", "timestamptz"].iter().any(|name| is_word(token, name));
     let mut texts = vec![text.to_owned()];
     (0..MAX_DEPTH).any(|_| {
-        let mut tokens: Vec<_> = texts.iter().flat_map(|text| tokens(text)).collect();
+        let mut tokens: Vec<_> = texts.iter().flat_map(|text| tokens(&format!(";{text}"))).collect();
         tokens.retain(|token| *token != Token::Period && !is_word(token, "pg_catalog"));
         texts = tokens.iter().filter_map(string_of).map(str::to_owned).collect();
-        tokens.windows(3).any(|three| match three {
-            [ty, Token::LParen, value] => is_type(ty) && !matches!(value, Token::Number(..)),
-            [value, cast, ty] => {
-                is_type(ty) && (*cast == Token::DoubleColon || is_word(cast, "as")) && string_of(value).is_none()
+        tokens.windows(4).any(|four| match four {
+            [_, Token::LParen, Token::Number(..), Token::RParen] => false,
+            [ty, Token::LParen, ..] => is_type(ty),
+            [_, value, Token::DoubleColon, ty] => is_type(ty) && string_of(value).is_none(),
+            [before, value, cast, ty] => {
+                // `AS` takes all that stands before it, which may only end in a string.
+                let is_whole = matches!(before, Token::LParen | Token::Comma) || is_word(before, "select");
+                is_type(ty) && is_word(cast, "as") && !(is_whole && string_of(value).is_some())
             }
             _ => false,
         })

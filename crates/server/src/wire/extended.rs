@@ -206,6 +206,10 @@ impl Connection {
             None => Described::default(),
         };
         let description = &mut described.description;
+        description.shared.retain(|index, _| prepared.has_scenario && prepared.declared_oid(*index).is_none());
+        for (index, widest) in &description.shared {
+            *description.arrays.get_mut(index).unwrap_or(&mut description.parameters[*index]) = *widest;
+        }
         // A client may declare parameters that its statement does not use.
         let types = prepared.declared.iter().enumerate();
         let types = types.map(|(index, ty)| ty.or(description.parameters.get(index).copied()).unwrap_or(Type::Text));
@@ -270,7 +274,9 @@ impl Connection {
                 None if is_binary && bytes.is_some() => described_oid(self.description(&prepared).await?, index),
                 declared => declared.or_else(|| prepared.inferred_oid(index)).unwrap_or(0),
             };
-            parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid });
+            let is_shared =
+                prepared.description.get().is_some_and(|(it, _)| it.description.shared.contains_key(&index));
+            parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid, is_shared });
         }
         let sent_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let order = self.conversation.session.date_order();

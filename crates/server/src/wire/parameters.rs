@@ -57,15 +57,21 @@ pub struct Parameter<'a> {
     pub bytes: Option<&'a [u8]>,
     pub is_binary: bool,
     pub oid: u32,
+    /// Whether that type only carries it, and each statement of a scenario is to read it as its own.
+    pub is_shared: bool,
 }
 
 /// Their values, and about what those take.
 pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argument>, usize)> {
     let mut arguments = Vec::with_capacity(parameters.len());
     let mut total_bytes = 0;
-    for &Parameter { bytes, is_binary, oid } in parameters {
+    for &Parameter { bytes, is_binary, oid, is_shared } in parameters {
         governor::checkpoint();
-        let argument = argument(bytes, is_binary, oid, order)?;
+        let argument = match argument(bytes, is_binary, oid, order)? {
+            Argument::Typed(value, ty) if is_shared => Argument::Untyped(value.to_text(ty)),
+            Argument::Array(text, _) if is_shared => Argument::Untyped(text),
+            argument => argument,
+        };
         total_bytes += match &argument {
             Argument::Typed(Value::Numeric(number), _) => number.digits.bits().div_ceil(8) as usize,
             Argument::Array(Some(text), _) => text.len(),

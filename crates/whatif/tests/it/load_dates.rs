@@ -55,8 +55,15 @@ fn with_the_day_first_no_text_of_the_session_is_read_otherwise() {
     assert_eq!(bound.scalar(), Some("2026-04-01"));
     assert_eq!(node.run("TABLE old"), "2026-01-04|2026-01-04");
     assert_eq!(node.run("SELECT to_date('01/04/2026', 'DD/MM/YYYY') FROM old"), "2026-04-01");
+    node.run("CREATE VIEW texts AS SELECT written FROM t; CREATE CAPTURE n AS SELECT count(*) FROM t ALLOW (ALL)");
+    assert_eq!(node.run("SELECT CAST('2026-04-01' AS date), 'x' AS date FROM old"), "2026-04-01|x");
+    let statements = Some("DELETE FROM t WHERE written::date < day".into());
+    let bound = node.client.run_bound("SELECT * FROM what_if('n', $1)", &[statements]).unwrap();
+    assert_eq!(bound.unwrap_err().code, "0A000");
     for sql in [
         "SELECT written::date FROM t",
+        "SELECT CAST(written || ' 12:00' AS timestamp) FROM texts",
+        "SELECT date(1 || substr(written, 3)) FROM texts",
         "SELECT * FROM old WHERE fixed = '01/04/2026'",
         "CREATE VIEW new AS SELECT date '01/04/2026'",
         "CREATE VIEW new AS SELECT CAST(written AS timestamp) FROM t",

@@ -9,6 +9,7 @@ mod cluster;
 mod copying;
 mod cursors;
 mod demo;
+mod descriptions;
 mod dialect;
 mod documents;
 mod evaluator;

@@ -111,3 +111,15 @@ fn a_result_is_described_with_the_digits_that_are_declared() {
         (&[parse("", sql, &[]), describe('S', ""), sync()], b'Z'),
     ]);
 }
+
+#[test]
+fn each_statement_of_a_scenario_reads_a_binary_parameter_as_its_own_type() {
+    let service = bench::Service::start(crate::WHATIF, 1).unwrap();
+    let mut raw = Raw::connect(&service.addresses()[0]);
+    let table = "CREATE TABLE t AS SELECT 1 AS n, DATE '2000-01-01' AS day, TIMESTAMP '2000-01-01 08:00' AS at";
+    raw.exchange(&[query(table)], b'Z');
+    let sql = "WHAT IF (UPDATE t SET n = n + 1 WHERE day = $1; DELETE FROM t WHERE at > $1) SELECT 'n' || n FROM t";
+    let noon = (12 * 3_600_000_000_i64).to_be_bytes();
+    let messages = [parse("", sql, &[]), bind("", "", true, &[Some(&noon)]), execute("", 0), sync()];
+    crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n2"]);
+}
