@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 880 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 893 are mended, and 48 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -16,7 +16,7 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
-| [A node can be resident at a quarter above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
+| [A node can be resident above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
@@ -37,14 +37,12 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
-| [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | refused |
-| [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | refused |
+| [A `MERGE` of 600,000 short rows gets `53200` on 512 MiB](large_merge_is_refused_for_memory.md) | refused |
+| [A large `LIMIT` over a `UNION ALL` runs out of memory](limit_over_a_large_union_runs_out_of_memory.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
-| [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
-| [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
@@ -183,6 +181,7 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [A `BACKUP` that fails with an error other than 40003 exists all the same](backup_that_failed_is_listed.md) |  |
 | [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
 | [The baseline over HTTP is of a later snapshot, so others' writes show as the scenario's effect](baseline_reads_another_snapshot.md) |  |
+| [A parameter in binary form had its first type in all statements of a scenario](binary_parameter_takes_one_type_for_a_whole_scenario.md) |  |
 | [A byte order mark stayed in the first key](byte_order_mark_stays_in_the_first_key.md) |  |
 | [A `what_if()` in a statement took the input of a sweep further in](call_in_a_statement_takes_an_inner_sweeps_input.md) |  |
 | [A write to a temporary table that was cancelled or timed out had taken effect](cancelled_temporary_write_takes_effect.md) | A cancel that comes so late waits for that call to the catalog, and the statement succeeds. |
@@ -214,6 +213,7 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [`current_setting` was null for a setting of the client's own](current_setting_is_null.md) | A setting that only PostgreSQL has gets `42704`, as it does from `SHOW`, and no longer null. |
 | [A cursor sees writes that came after it was opened, and gives rows that were rolled back](cursor_reads_the_wrong_moment.md) |  |
 | [A bit that flipped in a spilled file reached the answer](damage_to_a_spill_reaches_the_answer.md) | A copy and a CRC of all that is spilled, and eight bytes for each write. |
+| [Under `DateStyle` DMY, some casts beside a view or a scenario read the month first](day_first_cast_beside_a_view_reads_the_month_first.md) |  |
 | [01/04/2026 was always loaded as 4 January](day_first_dates_cannot_be_declared.md) |  |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A decimal comma passed for the delimiter, and floats had none](decimal_comma_is_misread.md) |  |
@@ -296,6 +296,7 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [A name of over 63 bytes was not truncated](long_names_are_not_truncated.md) | A statement that has a long name goes through the list of all relations. A name inside a bound parameter of `what_if` is not truncated, and has to be written as it is stored. |
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
+| [A `varchar` that `USING` merges was listed as `text`, and two untyped operands were refused](merged_varchar_is_listed_as_text.md) |  |
 | [With two of three nodes dead, `/metrics` goes on saying that all is whole](metrics_say_whole_with_most_nodes_dead.md) |  |
 | [After the migration, a scenario changed a table that had swapped names with its own](migrated_scenario_changes_another_table.md) | While the old table is kept, to ask the reloaded one itself takes `REFRESH SCENARIO`, as after any later reload. |
 | [After the migration, a view or a scenario took two swapped columns for each other](migrated_view_shows_swapped_columns.md) | Such a text is also refused where 0.2.3 answered by the name. |
@@ -739,10 +740,12 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [A recovery said that no node knew of a lost change, though two had noted one](recover_overlooks_what_nodes_have_seen.md) | A new call, which older nodes do not answer, and one more read of the recovered catalog. A change that was enacted but never acknowledged is reported too. |
 | [`whatif cluster recover` says that the nodes accept a catalog which they go on refusing](recovery_claims_what_the_nodes_still_refuse.md) |  |
 | [A node in dispute says to recover again, and the command says that nothing is to be done](recovery_overlooks_a_dispute_beside_a_leader.md) |  |
+| [A refresh succeeded, and left a capture that had lost a file unanswerable](refresh_keeps_a_damaged_file_of_terms.md) | Each incremental refresh asks the holders once more. After a restart, a lone node's first one reads and verifies the capture's files. |
 | [With a shard lost, ten scans were refused one after another](refusals_stand_in_line.md) | A scan that joins a read late shares its failure early, unless another holder answers. |
 | [A scenario waited 13 s, or was refused, when two nodes were cut off from their own placement group](relay_waits_for_its_own_group.md) | A shard that takes much longer than its siblings, and over a second, may be run on all three holders and not two. Where no node can reach a segment, `WI002` comes later by one search on each of the other two holders: a second if nobody has it, and some seconds if its holders are silent. In a cluster of one group the coordinator, if it is one of those two, waits for its whole `unreachable_timeout`. With three silent holders on 26 nodes, the simulation refuses after 14 s for a scenario and 34 s for long work. Work that is not hedged still waits for `unreachable_timeout` if a stranded holder lacks a segment that only its own group has. |
 | [After all nodes' addresses are spelt anew, the catalog never starts](respelt_voters_never_resume.md) |  |
 | [A portal between two fetches computed on past its timeout and a cancel](resting_portal_computes_past_timeout_and_cancel.md) | The next fetch of such a portal gets `57014`. Only the session's own node is watched: see [what is open](more_small_differences_from_postgresql.md). |
+| [Neither a cancel nor a timeout stopped a portal between two fetches if only other nodes computed for it](resting_portal_keeps_other_nodes_busy.md) | So does a wave's wait for a permit or for a silent node, as it would in a fetch. |
 | [After a cluster's catalog was restored from a backup, no table could be dropped, listed or purged](restored_etcd_blocks_every_drop.md) | A node that has searched for a manifest for half a second also asks its three holders, twice a second. A statement waits that long for each lost one that it needs. |
 | [After all voters were paused, the nodes' retries keep them down](retries_keep_paused_voters_down.md) | A node that alone can reach the voters, while its three delegates answer it and cannot, loses its lease. |
 | [Every user but `whatif` got `WI002` after the node's timeout, whatever the session's was](rights_are_renewed_with_the_nodes_timeout.md) |  |
@@ -814,6 +817,7 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [`whatif cluster up` never started its cluster again once a node had been retired](cluster_up_fails_after_a_retirement.md) |  |
 | [`COMPARE` ignored a key of `GROUP BY` that is a number](compare_ignores_an_integer_key.md) | Where other columns told the rows apart already, the result has `plan_id` in place of three columns. `BY` gives the old ones. |
 | [`COMPARE` missed the keys of `DISTINCT` and of questions](compare_misses_the_keys_of_distinct_and_questions.md) | Such a `COMPARE` that happened to have no two rows alike now shows those columns once, as keys. |
+| [`HAVING n > 0` did not spare `sum(x / n)` its error, if `n` was a plain `numeric`](condition_on_a_numeric_key_spares_no_row.md) | `HAVING min(n) > 0` of the key `n` spares the error too, where PostgreSQL raises it. |
 | [A materialised query failed on an unread column, though a contradiction inside an OR leaves it unread](contradiction_inside_an_or_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises no error, as in 0.2.2. |
 | [A materialised query failed on an unread column, though a contradiction with `NOT` leaves it unread](contradiction_with_denials_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises its error only if some row passes. |
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
@@ -828,6 +832,7 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
 | [An everyday capture of an earlier version could not be read once its tables were dropped](everyday_older_capture_is_lost_with_its_tables.md) | From its terms, such a capture [can miss an overflow](older_capture_skips_an_overflow.md), as it did in the version that made it. |
+| [An `EXISTS` got `53200` on 512 MiB, and was answered on 400 and on 700](exists_is_refused_where_a_smaller_node_spills.md) |  |
 | [A scenario with `EXISTS (SELECT * …)` was refused after a reload](exists_star_is_refused_after_a_reload.md) | It goes by a whole statement, so a `*` over another table in it counts too, as do `NATURAL` and `DISTINCT *`. |
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [A flag from an outer join had a new table refused](flag_of_an_outer_join_refuses_a_new_table.md) |  |
@@ -838,6 +843,7 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
 | [A half-written checkpoint stops a Delta table](half_written_checkpoint_stops_a_delta_table.md) |  |
 | [Two harmless changes are taken for conflicts](harmless_changes_are_taken_for_conflicts.md) | None of its own. |
+| [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | One more small file and one more key in the commit for each such cursor. If that file cannot be staged, the commit fails. A dropped temporary table counts against its user's quota until the cursor is closed. |
 | [A folder's table is refused for a column that it does not have](hidden_column_of_two_types_stops_a_folder_table.md) |  |
 | [An Iceberg table of format 1 cannot be read once a partition field has been dropped](iceberg_is_refused_after_a_partition_field_is_dropped.md) | The metadata's JSON is passed over once more. |
 | [An Iceberg table that is partitioned by a column such as "région" cannot be read](iceberg_is_refused_for_a_partition_with_an_accent.md) |  |
@@ -847,13 +853,16 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [`INFER` refuses a NaN beside a file of `bigint`s whose range is unknown](infer_refuses_a_nan_beside_a_file_of_no_integers.md) | `INFER` reads the `bigint` columns of a file without statistics twice. |
 | [JDBC could list neither foreign keys nor types](jdbc_cannot_list_keys_or_types.md) |  |
 | [After its columns had changed, a JDBC connection's `SELECT *` failed for ever](jdbc_never_prepares_again.md) |  |
+| [A join whose smaller side had few rows but many bytes got `53200`](join_with_a_copied_side_does_not_spill.md) | The first attempt is wasted. |
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) |  |
 | [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | None where a shard fits. Each portion reads a join's other side again. |
 | [A table whose shard passes a quarter of a node's memory refuses `UNION ALL` and a large `LIMIT`](large_shard_cannot_be_read_in_a_union.md) |  |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
+| [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | A sort can take 15/32 of a node's memory while it spills, and not 10/32. |
 | [Of two `REFRESH CAPTURE`s that overlap, one gets `40001` and is not tried again](lone_refresh_is_not_retried_after_a_conflict.md) | The work is done again, and the lost attempt is listed as failed. |
+| [An expression over texts of more than 16 kB a row got `53200`, though its result was short](long_intermediate_texts_are_refused.md) |  |
 | [A text file on S3 that took over three minutes could never be loaded](long_read_from_s3_always_fails.md) |  |
 | [One long text in a table kept its captures from being made](long_text_in_table_refuses_capture.md) | Conditions on such a column are not decided by its range. |
 | [A condition failed on rows that a materialised query had left out, if another `WITH` query used it](materialized_query_inside_another_is_no_fence.md) | That of a fence, in those places. A stored capture that says `MATERIALIZED` and now gets a fence is bound to another plan, so it is rerun until it is refreshed: see `unfenced_capture_is_refused`. |
@@ -914,6 +923,7 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
 | [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
+| [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | A large shuffle makes more and smaller segments on a small node. |
 | [Four rare requests on `pg_catalog` were refused by the fixes of others](small_new_refusals.md) | A misspelt name in those schemas is NULL too. [Two other new refusals](harmless_changes_are_taken_for_conflicts.md) stay. |
 | [A join under `ORDER BY` and `LIMIT` failed on an unread column in a row that PostgreSQL does not reach](sorted_join_under_a_limit_fails_on_an_unread_column.md) | Where PostgreSQL does sort such a join, the unread column raises no error, as in version 0.2.2. |
 | [pandas' categories, UUIDs, and a pattern beside a lake table were refused](sound_parquet_files_and_patterns_are_refused.md) |  |
@@ -939,6 +949,7 @@ Each has a page: how it showed, its cause, its fix and its test. 880 are mended,
 | [A capture of version 0.2 with an IN behind a guard was refused once its tables were gone](unguarded_capture_of_0_2_is_refused.md) | From its terms, a scenario may fail on a row that the guard turns away, as it did in 0.2. |
 | [A constant failed in a filtered aggregate that PostgreSQL drops](unneeded_aggregate_fails_on_a_constant.md) | Each aggregate's argument is folded once more while it is bound. |
 | [`--unreachable-timeout-s` did nothing for statements](unreachable_timeout_flag_is_ignored.md) | Whoever gives the flag less than 10 now has statements refused that much sooner. |
+| [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | A sorted query's columns that can fail are folded once more while it is bound. |
 | [An unused `WITH` query failed on a constant under `EXISTS`](unused_with_fails_in_exists.md) |  |
 | [Updating a temporary table again and again uses up its user's quota](updated_temporary_table_fills_its_quota.md) | A transaction that writes to a temporary table usually takes two more round trips to the catalog. A replaced file counts for as long as one of the same write is in use. |
 | [After the upgrade, a scheduled capture stayed in doubt while its tables were quiet](upgrade_shuts_out_the_readers_of_a_scheduled_capture.md) | Each such capture is made afresh just after the upgrade. |

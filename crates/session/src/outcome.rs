@@ -63,6 +63,9 @@ impl Description {
             if let Some((own, other)) = self.arrays.get_mut(&place).zip(there.arrays.get(&place)) {
                 widen(own, *other);
             }
+            if let Some(own) = self.shared.get_mut(&place) {
+                widen(own, *there.shared.get(&place).or(there.arrays.get(&place)).unwrap_or(&there.parameters[place]));
+            }
         }
     }
 }

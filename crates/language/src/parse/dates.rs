@@ -1,6 +1,7 @@
 //! What a text's tokens tell of its dates, for a statement that is stored before it is bound.
 
 use exact::DateOrder;
+use itertools::Itertools;
 use sqlparser::tokenizer::Token;
 
 use super::tokens::raw_tokens;
@@ -9,9 +10,17 @@ fn is_word(token: &Token, wanted: &str) -> bool {
     matches!(token, Token::Word(word) if word.value.eq_ignore_ascii_case(wanted))
 }
 
+fn is_type(token: &Token) -> bool {
+    ["date", "timestamp", "timestamptz"].iter().any(|name| is_word(token, name))
+}
+
 fn tokens(text: &str) -> Vec<Token> {
     let tokens = raw_tokens(text).into_iter().flatten().map(|it| it.token);
-    tokens.filter(|token| !matches!(token, Token::Whitespace(_))).collect()
+    let continued = |first: Token, next: Token| match string_of(&first).zip(string_of(&next)) {
+        Some((start, rest)) => Ok(Token::SingleQuotedString([start, rest].concat())),
+        None => Err((first, next)),
+    };
+    tokens.filter(|token| !matches!(token, Token::Whitespace(_))).coalesce(continued).collect()
 }
 
 fn string_of(token: &Token) -> Option<&str> {
@@ -32,9 +41,11 @@ pub fn ordered_date_in_string(string: &str) -> Option<&str> {
 
 /// Such a date in one of a statement's strings, unless it is given to a function that takes a format.
 pub fn ordered_date_in_statement(text: &str) -> Option<String> {
-    tokens(&format!(";{text}")).windows(3).find_map(|three| {
-        let has_format =
-            three[1] == Token::LParen && ["to_date", "to_timestamp"].iter().any(|name| is_word(&three[0], name));
+    let tokens = tokens(&format!(";{text}"));
+    tokens.windows(3).enumerate().find_map(|(at, three)| {
+        let has_format = three[1] == Token::LParen
+            && ["to_date", "to_timestamp"].iter().any(|name| is_word(&three[0], name))
+            && !tokens[at + 3..].iter().take_while(|it| ![Token::Comma, Token::StringConcat].contains(it)).any(is_type);
         ordered_date_in_string(string_of(&three[2]).filter(|_| !has_format)?).map(str::to_owned)
     })
 }
@@ -42,7 +53,6 @@ pub fn ordered_date_in_statement(text: &str) -> Option<String> {
 /// Whether a statement, or SQL in one of its strings, casts anything but a literal to a date or a timestamp.
 pub fn casts_to_date(text: &str) -> bool {
     const MAX_DEPTH: usize = 16;
-    let is_type = |token: &Token| ["date", "timestamp", "timestamptz"].iter().any(|name| is_word(token, name));
     let mut texts = vec![text.to_owned()];
     (0..MAX_DEPTH).any(|_| {
         let mut tokens: Vec<_> = texts.iter().flat_map(|text| tokens(&format!(";{text}"))).collect();

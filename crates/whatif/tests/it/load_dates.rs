@@ -63,6 +63,9 @@ fn with_the_day_first_no_text_of_the_session_is_read_otherwise() {
     for sql in [
         "SELECT written::date FROM t",
         "SELECT CAST(written || ' 12:00' AS timestamp) FROM texts",
+        "SELECT '01/04'\n'/2026'::date FROM texts",
+        "SELECT to_date('01/04/2026'::date::text, 'YYYY-MM-DD') FROM texts",
+        "CREATE TABLE u (day text); ALTER TABLE u ALTER day TYPE date USING CAST(day || '/2026' AS date)",
         "SELECT date(1 || substr(written, 3)) FROM texts",
         "SELECT * FROM old WHERE fixed = '01/04/2026'",
         "CREATE VIEW new AS SELECT date '01/04/2026'",
