@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 893 are mended, and 48 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 896 are mended, and 48 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -269,6 +269,7 @@ Each has a page: how it showed, its cause, its fix and its test. 893 are mended,
 | [`INFER` loads the slot `2026-03-01 10:00-11:00` as an instant](infer_takes_a_time_slot_for_an_offset.md) | An instant west of Greenwich that is written with a space and without seconds is inferred as text. |
 | [`INFER` turned a text such as `2026-01-31 East` into an instant](infer_turns_a_date_and_a_word_into_a_moment.md) |  |
 | [An inferred scale rounded the next file](inferred_scale_rounds_later_files.md) |  |
+| [A statement's question was asked at one point only, if its axis read the input through `what_if()`](inner_axis_hides_an_outer_input_of_its_name.md) |  |
 | [A sweep's statements took the values of an inner question's input](inner_question_takes_a_sweeps_input.md) | A copy of the statements for each question at each point. |
 | [After `ADD COLUMN`, a scenario's `INSERT` hid the errors of the new column's value](insert_drops_a_new_columns_errors.md) |  |
 | [A timestamp with a zone becomes a `timestamp` of local clocks, if Arrow wrote it for Spark](int96_with_a_zone_loses_its_instant.md) | An external table over such files gets `55000` for the column until `REFRESH COLUMNS`. Tables that `INFER` made keep their local clocks. |
@@ -358,6 +359,7 @@ Each has a page: how it showed, its cause, its fix and its test. 893 are mended,
 | [A question in a sweep's axis fills in a column's captured default](question_in_an_axis_takes_a_columns_old_default.md) |  |
 | [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
 | [A question in `FROM` read what is stored in the place of a query of the `WITH` around it](question_in_from_overlooks_a_with.md) | Whoever meant what is stored has to write its schema. |
+| [A statement's question missed an earlier change that named a table as its capture does](question_misses_a_change_by_a_tables_old_name.md) | Such a change must name the table as it is called today. |
 | [A question's statements computed in a widened column's old type](question_rounds_to_a_widened_columns_old_type.md) |  |
 | [A question went by the old type and default of a retyped column that it did not name](question_still_uses_a_retyped_columns_old_type_and_default.md) |  |
 | [A rebuild of an empty table by `DELETE` and `COPY` beside a `NEW_FILES` load leaves each file in it twice](rebuild_of_an_empty_table_takes_files_twice.md) | A plain load in a transaction block gets `40001` if `NEW_FILES` has taken one of its files meanwhile. |
@@ -462,6 +464,7 @@ Each has a page: how it showed, its cause, its fix and its test. 893 are mended,
 | [`trace()` hid what a filter in `ON` dropped](trace_hides_what_a_filter_in_on_drops.md) |  |
 | [`trace()` lost a missing group whose key was a float or a plain numeric](trace_loses_a_missing_group_of_floats.md) |  |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
+| [A question in a sweep's `SELECT` was rounded to the types of its twin in the axis](twin_question_takes_the_types_of_the_one_in_the_axis.md) |  |
 | [Two processes of one address could both hold its lease](twin_takes_over_within_a_heartbeat.md) |  |
 | [Two images from when the cluster had three nodes answer without an acknowledged load](two_images_from_before_the_cluster_grew.md) | On three or four nodes, a power cut that ruins a voter's disk takes `whatif cluster recover`. |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | An operator's step, if a voter does not come through a power cut. |

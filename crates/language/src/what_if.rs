@@ -109,11 +109,12 @@ impl WhatIf {
         WhatIf(self.0.iter().map(checked).collect())
     }
 
-    /// For the question of the statement after them, which is taken in for a capture or else for the tables.
-    pub fn before_a_statement(&self, is_for_a_capture: bool) -> WhatIf {
+    /// For the question of the statement after them, which is taken in for a capture or else for the tables. It must run
+    /// those of which it `cannot_tell` whether they change what it reads.
+    pub fn before_a_statement(&self, is_for_a_capture: bool, cannot_tell: impl Fn(&Step) -> bool) -> WhatIf {
         let marked = |step: &Arc<Step>| {
             let is_as_captured = step.is_as_captured || is_for_a_capture;
-            Arc::new(Step { is_checked: true, is_as_captured, ..Step::clone(step) })
+            Arc::new(Step { is_checked: !cannot_tell(step), is_as_captured, ..Step::clone(step) })
         };
         WhatIf(self.0.iter().map(marked).collect())
     }

@@ -68,11 +68,9 @@ impl Question {
         let mut all = vec![];
         for what_if in scope.answers.values().filter_map(|(_, call)| call.what_if()).chain([what_if]) {
             for (place, step) in what_if.steps().iter().enumerate() {
-                all.extend(
-                    step.relations()
-                        .iter()
-                        .filter_map(|name| placed(name, what_if.first(place).before_a_statement(false), Some(step))),
-                );
+                all.extend(step.relations().iter().filter_map(|name| {
+                    placed(name, what_if.first(place).before_a_statement(false, |_| false), Some(step))
+                }));
             }
         }
         all.extend(mentioned.iter().filter_map(|name| placed(name, what_if.clone(), None)));
@@ -153,16 +151,19 @@ impl Question {
             // Its own inputs hide those of the same names, except from the queries that give its points and its target.
             let is_hidden = |input: &&str| axes.iter().any(|axis| axis.name.text == *input);
             let free = Vec::from_iter(inputs.iter().copied().filter(|input| !is_hidden(input)));
+            let in_queries = scope.through_calls(queries.iter().flat_map(|query| query.relations()).collect());
             for input in inputs {
                 if !is_hidden(input) && reads_input(&statement.command, &own, &scope, input) {
                     let scale = own.scale_assigned(input, &Vec::from_iter(&reach.declarations), &scope);
                     reach.inputs.insert((*input).to_owned(), scale);
-                } else if queries.iter().any(|query| query.reads_input(input)) {
+                } else if queries.iter().any(|query| query.reads_input(input))
+                    || explore::calls_read_input(&scope, &in_queries, input)
+                {
                     reach.inputs.insert((*input).to_owned(), None);
                 }
             }
             for question in inner.iter().filter(|question| !question.is_in(&self.around)) {
-                let is_in_a_query = queries.iter().any(|query| query.relations().contains(&question.name));
+                let is_in_a_query = in_queries.contains(&question.name);
                 let within = question.reach(resolver, if is_in_a_query { inputs } else { &free }, depth).await?;
                 if Answer::is_question(&question.name) && read.contains(&question.name) {
                     reach.declarations.extend(within.declarations);
@@ -202,7 +203,7 @@ fn reads_input(command: &Command, own: &WhatIf, scope: &Scope, input: &str) -> b
     };
     is_asked
         || own.steps().iter().any(|step| step.reads_input(input))
-        || scope.answers.values().any(|(_, call)| explore::call_reads_input(call, input))
+        || explore::calls_read_input(scope, &scope.answers.keys().cloned().collect(), input)
 }
 
 /// Refuses a `SET` that no capture knows: neither one of the `mentioned`, nor one that a statement or a question reads.
@@ -302,10 +303,16 @@ async fn describe_repeated(
     }
     let mut at_points = vec![];
     for question in Vec::from_iter(inner.iter().filter(|question| question.is_repeated(statement, scope))) {
-        match question.step.is_none() && at_baseline.contains(&question.name) {
-            true => question.declare(scope, question.describe(resolver, &WhatIf::default(), point, depth).await?),
-            false => at_points.push(question),
+        let is_at_baseline = question.step.is_none() && at_baseline.contains(&question.name);
+        if is_at_baseline {
+            question.declare(scope, question.describe(resolver, &WhatIf::default(), point, depth).await?);
         }
+        if !is_at_baseline || select.relations().contains(&question.name) {
+            at_points.push(question);
+        }
+    }
+    if at_points.iter().any(|question| at_baseline.contains(&question.name)) {
+        scope.at_baseline = Some(Arc::new(scope.clone()));
     }
     if at_points.is_empty() {
         return Ok(());

@@ -3,7 +3,7 @@
 //! A question's text does not decide its rows. The same text gives others after other statements, at another point of a sweep, and
 //! for another capture. So whoever reads a question asks it, and rows are kept only by all of that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dataflow::Input;
@@ -71,6 +71,20 @@ impl Scope {
     /// Whether an exploration asks what this name stands for at each of its points.
     pub fn is_asked_at_each_point(&self, name: &str) -> bool {
         language::Answer::is_question(name) || self.reaches.contains_key(name)
+    }
+
+    /// These names, and those that the statements of the calls among them read, at any depth.
+    pub fn through_calls(&self, mut pending: BTreeSet<String>) -> BTreeSet<String> {
+        let mut seen = BTreeSet::new();
+        while let Some(name) = pending.pop_first() {
+            let what_if = self.answers.get(&name).and_then(|(_, call)| call.what_if());
+            if seen.insert(name)
+                && let Some(what_if) = what_if
+            {
+                pending = what_if.names_read(pending);
+            }
+        }
+        seen
     }
 
     /// The rows of the question at this place.

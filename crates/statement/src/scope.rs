@@ -36,6 +36,8 @@ pub struct Scope {
     pub pinned: BTreeMap<String, Pinned>,
     /// The scope before it had those. A capture's scenario reads other tables as they are today, wherever the capture is asked.
     pub today: Option<Arc<Scope>>,
+    /// The scope of the axes and the target, if they have a question whose twin is asked at the points, and may have other types there.
+    pub at_baseline: Option<Arc<Scope>>,
     /// Absent while the statement is only described.
     pub ask: Option<crate::Ask>,
     /// Present in an exploration.
@@ -216,6 +218,12 @@ impl Scope {
         self.references.get(name).and_then(|reference| reference.table.as_ref()).map_or(name, |it| &it.table.name)
     }
 
+    /// Whether a capture takes the name for one of its tables which has another today.
+    pub fn is_former_name(&self, name: &str) -> bool {
+        let mut names = self.renamed.values().flat_map(|renamed| &renamed.captured_names);
+        names.any(|(other, captured)| captured == name && other != name && !self.references.contains_key(other))
+    }
+
     /// The rows of a table or a view.
     pub fn input(&self, name: &str) -> Option<Input> {
         let name = self.name_now(name);
@@ -368,6 +376,10 @@ impl Relations for Scope {
 
     fn order(&self, name: &str) -> &[SortKey] {
         self.results.get(name).map_or(&[], |shape| &shape.order)
+    }
+
+    fn at_baseline(&self) -> Option<&dyn Relations> {
+        Some(self.at_baseline.as_deref()?)
     }
 
     fn shown(&self, name: &str) -> Option<&[Shown]> {

@@ -150,7 +150,9 @@ impl<'a> Database<'a> {
         }
         let (step, mut questions) = (&what_if.steps()[place], BTreeMap::new());
         for name in step.relations().into_iter().filter(|name| self.scope.is_asked(name)) {
-            let earlier = what_if.first(place).before_a_statement(self.captured.is_some());
+            let has_former_name =
+                |step: &Step| step.table().is_some_and(|table| self.scope.is_former_name(&table.text));
+            let earlier = what_if.first(place).before_a_statement(self.captured.is_some(), has_former_name);
             let place = Place { name: name.clone(), earlier, step: Some(step.clone()) };
             questions.insert(name, self.scope.ask(&call, place).await?);
         }

@@ -65,29 +65,18 @@ pub(super) fn steady_places(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> V
 
 /// Whether one of the questions or calls among these names reads the input, at any depth.
 fn is_read_in(scope: &Scope, names: &BTreeSet<String>, input: &str) -> bool {
-    let (mut pending, mut seen) = (names.clone(), BTreeSet::new());
-    while let Some(name) = pending.pop_first() {
-        let call = scope.answers.get(&name).map(|(_, call)| call);
-        if call.is_some_and(|call| call_reads_input(call, input)) {
-            return true;
-        }
-        if seen.insert(name)
-            && let Some(what_if) = call.and_then(Answer::what_if)
-        {
-            pending = what_if.names_read(pending);
-        }
-    }
-    reaches(scope, &seen).any(|reach| reach.inputs.contains_key(input))
+    let names = scope.through_calls(names.clone());
+    calls_read_input(scope, &names, input) || reaches(scope, &names).any(|reach| reach.inputs.contains_key(input))
 }
 
-/// Whether `$input` is written in the strings of `what_if()` or `sources()`, or in the named scenarios that they bring.
-pub fn call_reads_input(call: &Answer, input: &str) -> bool {
+/// Whether `$input` is written in the strings of a `what_if()` or `sources()` among these names, or in the named scenarios that they bring.
+pub fn calls_read_input(scope: &Scope, names: &BTreeSet<String>, input: &str) -> bool {
     let is_in = |what_if: &WhatIf| what_if.steps().iter().any(|step| step.reads_input(input));
-    match call {
+    names.iter().filter_map(|name| scope.answers.get(name)).any(|(_, call)| match call {
         Answer::WhatIf { what_if, .. } => is_in(what_if),
         Answer::Sources { what_if, condition, .. } => is_in(what_if) || condition.reads_input(input),
         Answer::Statement(_) => false,
-    }
+    })
 }
 
 fn reaches<'a>(scope: &'a Scope, names: &BTreeSet<String>) -> impl Iterator<Item = &'a Reach> {
@@ -113,7 +102,7 @@ pub(super) fn ticks(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, axes: 
             ticks.push(tied[0].ticks(what_if.scale_assigned(&name.text, &declarations, scope).or_else(in_a_question))?);
             continue;
         };
-        let fields = binder.query(query)?.fields;
+        let fields = binder.query_of_baseline(query)?.fields;
         if fields.len() != tied.len() {
             let amount = if fields.len() > tied.len() { "many" } else { "few" };
             return Err(Error::new(

@@ -25,7 +25,7 @@ use language::{Attribution, Axis, Binder, Coordinate, Exploration, Field, Readin
 use parking_lot::Mutex;
 use statement::{Answered, Call, Notices, Place, Rows, Scope, Steady};
 
-pub use self::inputs::call_reads_input;
+pub use self::inputs::calls_read_input;
 use self::inputs::{steady_places, ticks, with_inputs};
 use crate::ask;
 
@@ -86,7 +86,7 @@ pub fn describe(
     select: &Select,
 ) -> Result<Vec<Field>> {
     if let Exploration::Seek { target, .. } = how {
-        seek::check_number(&binder.query(target)?.fields)?;
+        seek::check_number(&binder.query_of_baseline(target)?.fields)?;
     }
     let axes = how.axes();
     let what_if = &with_inputs(scope, what_if.clone(), axes, select)?;
@@ -198,6 +198,9 @@ impl Subject {
             call: self.call.beside(&self.scope, &self.scope.names_needed(&self.what_if, self.select.relations())),
             ..self.clone()
         };
+        if let Some(baseline) = &self.scope.at_baseline {
+            Arc::make_mut(&mut subject.scope).results.extend(baseline.results.clone());
+        }
         if !queries.is_empty() {
             let explained = self.select.relations().into_iter().filter_map(|name| self.scope.explained.get(&name));
             subject.call.captures_around = subject.call.captures_around.iter().chain(explained).cloned().collect();

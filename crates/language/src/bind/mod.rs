@@ -106,6 +106,11 @@ pub trait Relations {
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {
         Declared::of(&self.relation(name)?.columns[position])
     }
+
+    /// What the names mean to a sweep's axes and a search's target, if that differs.
+    fn at_baseline(&self) -> Option<&dyn Relations> {
+        None
+    }
 }
 
 impl Relations for BTreeMap<String, Table> {
@@ -265,6 +270,15 @@ impl<'a> Binder<'a> {
         self.with_stable_values_held_if_needed(|binder| {
             binder.with_recipes_if_they_fit(|binder| binder.whole_query(select))
         })
+    }
+
+    /// The same for an axis or a target.
+    pub fn query_of_baseline(&mut self, select: &Select) -> Result<Query> {
+        let at_points = self.relations;
+        self.relations = at_points.at_baseline().unwrap_or(at_points);
+        let query = self.query(select);
+        self.relations = at_points;
+        query
     }
 
     /// Binds a whole plan. Recipes only spare some rows an error, so one that they make too large is bound again without.
