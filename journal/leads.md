@@ -6,6 +6,9 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
 - A scenario's outer join can insert NULL into a `NOT NULL` column that is newer than its capture.
+- In `COPY`'s text format under `NULL ''`, a lone final backslash gives `''` and not NULL.
+- Once Delta has widened a float to a double, 0.1 is 0.1 as a partition's value, and 0.10000000149 in a file.
+- `COMMIT AND CHAIN` or `ROLLBACK AND CHAIN` after a failure keeps `READ ONLY`.
 
 ## Could hang or starve
 
@@ -17,3 +20,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be refused
 
 - `DROP ROLE a, b`, since one commit cannot remove several accounts.
+- `DROP ROLE a, b`, since one commit cannot remove several accounts; `BETWEEN SYMMETRIC`.
+- A sum over a text of 19 kB in each row, on the tables, though its capture answers.
+- A `MERGE` of 600,000 short rows, with `53200` on 512 MiB.
+- `ALTER TABLE … SET SCHEMA` to its own schema; `E'\xc3\xa9'`; a whole `BACKUP`, if one node has the folder mounted read-only.

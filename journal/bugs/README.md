@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 896 are mended, and 49 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 897 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -15,6 +15,7 @@ Each has a page: how it showed, its cause, its fix and its test. 896 are mended,
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
+| [An inner join on a coarse key and a computed one takes time by the square of its rows](inner_join_on_a_computed_key_is_quadratic.md) | crash |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [A node can be resident above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
@@ -613,6 +614,7 @@ Each has a page: how it showed, its cause, its fix and its test. 896 are mended,
 | [An analyst filled the disk with captures that she had dropped](dropped_captures_fill_the_disk.md) | On a disk that is nearly full, a capture can [wait for a few seconds](capture_is_refused_just_after_a_drop.md) after another was dropped. Each capture of an analyst's reads the manifests that are superseded. |
 | [A user who had been dropped came back after a voter had stalled](dropped_user_comes_back.md) | One more transaction for each change of a user. |
 | [A spreadsheet parts an exported text at a semicolon or tab, and runs the rest as a formula](export_runs_a_formula_after_a_semicolon.md) | The tests need LibreOffice. A program that reads an export must pass over the mark, as `COPY` and pandas do. |
+| [A dropped user's failed captures are listed for a later user of her name](failed_capture_is_shown_to_a_namesake.md) |  |
 | [`ALLOW (SCENARIO name)` lifted a parameter's limit for a value that fails](failing_setting_lifts_a_parameters_limit.md) |  |
 | [A user without the table reads a chosen customer's total, if his id is a float, has a scale, or orders a window](float_key_or_window_order_singles_out_a_customer.md) | Under `ALL`, such a user can no longer set a fee that is carried along in a hidden `GROUP BY`, until the owner adds a line that names it. |
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |

@@ -57,7 +57,7 @@ pub(crate) fn note(v1::Note { kind, owner, purge }: v1::Note) -> Note {
         settings,
         takeovers,
     });
-    Note { kind, owner, purge }
+    Note { kind, owner, owner_id: None, purge }
 }
 
 fn capture(old: v1::Encoded) -> Result<capture::Capture> {

@@ -171,7 +171,7 @@ fn over_the_same_files(body: Bytes, old: &Snapshot) -> Change {
 }
 
 async fn begin(cluster: &Cluster) -> Result<Write> {
-    cluster.begin("", encode(&Note { kind: Kind::Schema, owner: String::new(), purge: None })).await
+    cluster.begin("", encode(&Note::new(Kind::Schema, ""))).await
 }
 
 /// Fails if one of the names is no longer as it was `read`.

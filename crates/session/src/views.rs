@@ -184,8 +184,8 @@ impl<'a> Views<'a> {
             }
         }
         for write in writes {
-            if let Ok(Note { kind: Kind::Capture, owner, .. }) = decode(&write.note)
-                && (self.user.reads_all() || owner == self.user.name)
+            if let Ok(Note { kind: Kind::Capture, owner, owner_id, .. }) = decode(&write.note)
+                && (self.user.reads_all() || (owner == self.user.name && owner_id.is_none_or(|id| id == self.user.id)))
             {
                 let state = text(if write.failure.is_some() { "failed" } else { "running" });
                 let reason = write.failure.as_deref().map_or(Value::Null, text);

@@ -67,7 +67,8 @@ impl Call {
     /// Registers a write that is no part of the transaction. It fails if it is dropped.
     pub async fn begin(&self, kind: Kind, name: &str) -> Result<Write> {
         self.transaction.note_named(name);
-        tables::begin(&self.dataflow.cluster, kind, name, &self.user.name).await
+        let note = tables::Note { owner_id: Some(self.user.id), ..tables::Note::new(kind, &self.user.name) };
+        note.begin(&self.dataflow.cluster, name).await
     }
 
     /// For one commit's attempts. An analyst reserves nothing: they could make a commit as slow as they like, and keep defeating it.

@@ -56,9 +56,23 @@ pub struct Unconverted {
 pub struct Note {
     pub kind: Kind,
     pub owner: String,
+    /// Tells her from a later user of that name.
+    #[serde(default)]
+    pub owner_id: Option<u64>,
     /// Present if the write only announces that this purge is to refresh the name. It is never committed.
     #[serde(default)]
     pub purge: Option<Purge>,
+}
+
+impl Note {
+    pub fn new(kind: Kind, owner: &str) -> Note {
+        Note { kind, owner: owner.to_owned(), owner_id: None, purge: None }
+    }
+
+    /// As [`begin`].
+    pub async fn begin(&self, cluster: &Cluster, name: &str) -> Result<Write> {
+        cluster.begin(name, encode(self)).await.map_err(from_cluster)
+    }
 }
 
 impl Entry {
@@ -235,5 +249,5 @@ pub async fn unreadable(cluster: &Cluster) -> Result<Vec<(String, Error)>> {
 
 /// Registers a write with the cluster. It fails if it is dropped.
 pub async fn begin(cluster: &Cluster, kind: Kind, name: &str, owner: &str) -> Result<Write> {
-    cluster.begin(name, encode(&Note { kind, owner: owner.to_owned(), purge: None })).await.map_err(from_cluster)
+    Note::new(kind, owner).begin(cluster, name).await
 }

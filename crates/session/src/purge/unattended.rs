@@ -63,7 +63,7 @@ impl Announcement {
         // A note has little room, and a purge goes by its tables' ids and versions alone.
         let tables = purged.iter().map(|next| PinnedTable { columns: vec![], ..next.clone() }).collect();
         let purge = Some(Purge { tables, settings, takeovers });
-        let note = encode(&Note { kind: Kind::Table, owner: call.user.name.clone(), purge });
+        let note = encode(&Note { purge, ..Note::new(Kind::Table, &call.user.name) });
         Ok(Announcement { writes: announce(call, &names, &note).await?, note, takeovers })
     }
 

@@ -639,6 +639,17 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
 }
 
 #[test]
+fn a_failed_capture_is_not_listed_for_a_later_user_of_its_makers_name() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    admin.execute("GRANT SELECT ON customers TO ann").unwrap();
+    assert_eq!(refusal(&mut ann, "CREATE CAPTURE public.c AS SELECT sum(1 / (id - 1)) FROM customers"), "22012");
+    let failed = "SELECT count(*) FROM whatif.captures WHERE state = 'failed'";
+    eventually("it is listed", || value(&mut ann, failed) == "1");
+    admin.execute("DROP USER ann; CREATE ROLE ann; SET ROLE ann").unwrap();
+    assert_eq!(value(&mut admin, failed), "0");
+}
+
+#[test]
 fn a_view_lends_its_table_to_a_write_to_that_table() {
     let Company { mut admin, mut ann, service: _service, .. } = company(1);
     admin.execute("GRANT SELECT ON northern TO ann; GRANT INSERT, DELETE ON customers TO ann").unwrap();
