@@ -36,4 +36,4 @@ What they had before is recorded nowhere. So there alone the text is still consu
 ## What it costs
 
 Making a view describes each of its questions once more. Reading one no longer describes it twice, but parses its text once more.
-A call that cannot be described when it is stored, as in a scenario that reads a capture which is yet to be made, goes by the columns of each use. So do the statements inside a call's strings.
+A call that cannot be described when it is stored, as in a scenario that reads a capture which is yet to be made, goes by the columns of each use. So does one whose columns depend on the type of a sweep's input, an older one whose columns depend on the search path, and the statements inside a call's strings.

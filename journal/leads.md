@@ -9,6 +9,8 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - In `COPY`'s text format under `NULL ''`, a lone final backslash gives `''` and not NULL.
 - Once Delta has widened a float to a double, 0.1 is 0.1 as a partition's value, and 0.10000000149 in a file.
 - `COMMIT AND CHAIN` or `ROLLBACK AND CHAIN` after a failure keeps `READ ONLY`.
+- A view over `answer('TABLE l')` goes by the columns' names, so it shows the other once two of them swap their names.
+- `relaxed_sql` shows `"as stored"(…)` for a view whose table has lost a column.
 
 ## Could hang or starve
 
@@ -20,7 +22,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be refused
 
 - `DROP ROLE a, b`, since one commit cannot remove several accounts.
-- `DROP ROLE a, b`, since one commit cannot remove several accounts; `BETWEEN SYMMETRIC`.
-- A sum over a text of 19 kB in each row, on the tables, though its capture answers.
-- A `MERGE` of 600,000 short rows, with `53200` on 512 MiB.
 - `ALTER TABLE … SET SCHEMA` to its own schema; `E'\xc3\xa9'`; a whole `BACKUP`, if one node has the folder mounted read-only.
+- A view with a list of names over `answer('TABLE l')`, once a column of `l` is renamed. Version 0.4 answered.
+- `DROP COLUMN … CASCADE`, if a view has the column in `RANGE 1 PRECEDING` or `substring(g FROM x FOR 2)`.
+- After the upgrade from 0.4, a sound view with a list of names over a `COMPARE` of a `DISTINCT` capture.

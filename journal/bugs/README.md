@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 897 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 907 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -69,6 +69,7 @@ Each has a page: how it showed, its cause, its fix and its test. 897 are mended,
 | [A `COPY … TO` that fails with 57014 has replaced its file](cancelled_export_replaces_the_file.md) | After 40003 the client must look at the file. |
 | [A capture was committed though the table files that it needs had only two copies](capture_committed_on_two_copies.md) | Every commit asks twice for all the files that its new manifests list. After the loss of a node, a write to a table waits until that table has its three copies again, and one to a table with a file that is lost for good is refused. |
 | [A capture was acknowledged with two good copies of a file that it pins](capture_counts_an_unread_copy.md) |  |
+| [`DROP COLUMN … CASCADE` drops a view whose question only has the column's word](cascade_drops_a_view_whose_question_only_has_the_columns_word.md) | A view whose question has the column's word gets `42703` until it is made again. |
 | [A small compressed file was skipped as a header](compressed_file_is_taken_for_a_header.md) |  |
 | [Backups that are started with the original's seeds join it, and its rows go when they are thrown away](copies_with_the_originals_seeds_take_its_rows.md) | A move takes a flag, and a lease's wait. |
 | [`COPY` of a folder left out data files without a word](copy_skips_files_in_silence.md) | A folder with such files gets a notice. |
@@ -172,6 +173,7 @@ Each has a page: how it showed, its cause, its fix and its test. 897 are mended,
 | [`answer('…')` in `what_if()` read today's rows beside its twin in `FROM`](answer_call_in_what_if_reads_todays_table.md) |  |
 | [`answer(CAST(… AS text))` in `what_if()` reads today's rows beside its twin in `FROM`](answer_call_with_a_cast_in_what_if_reads_todays_table.md) |  |
 | [A question in `FROM` brought the session's scenario, though it read no capture](answer_takes_the_sessions_scenario_without_a_capture.md) | Under `SET scenario`, a question's names are looked up once more. |
+| [Any error of types is blamed on a lost column that the view never read](any_type_error_is_blamed_on_a_column_that_the_view_never_read.md) |  |
 | [An array on `pg_catalog` was spelt in Arrow's way](array_on_pg_catalog_is_misspelt.md) |  |
 | [A parameter that is declared `text[]` is compared as one text](array_parameter_is_taken_for_a_text.md) | `SELECT $1` and `concat($1)` of an array gave its text as it was sent, and are refused now. Cast it to text. |
 | [The declared type of an array parameter is thrown away, so `= ANY($1)` finds the wrong rows](array_parameter_loses_its_type.md) | A capture made with such a parameter has a variant that version 0.2 does not read. |
@@ -477,6 +479,8 @@ Each has a page: how it showed, its cause, its fix and its test. 897 are mended,
 | [After the upgrade from 0.4, a view of a `COMPARE` shows the difference under the baseline's name](upgrade_from_0_4_shifts_a_compare_views_columns.md) |  |
 | [After the upgrade, a capture was rerun over a lake's pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder or a Delta table gets `WI001` too, until it is refreshed or accepted. |
 | [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | Such a view is described once more for each statement. The migration cannot bind, so it also refuses a view whose keys are all texts. |
+| [The upgrade from 0.4 still shifts some lists of names over a `COMPARE`](upgrade_still_shifts_a_list_of_names_over_a_compare.md) |  |
+| [The upgrade gives a view over `what_if()` in a schema the columns of a namesake in `public`](upgrade_swaps_the_columns_of_a_view_over_what_if_in_a_schema.md) | An older call with such namesakes goes by the columns of each use, until its view is made again. |
 | [An upload lost rows, quotes and digits](upload_is_typed_and_loaded_by_two_readers.md) | The page reads a file twice, and its libraries are 87 kB larger. A file that is not in UTF-8 or UTF-16 is refused, where its `COPY` could be given an `ENCODING`. |
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
@@ -605,6 +609,7 @@ Each has a page: how it showed, its cause, its fix and its test. 897 are mended,
 | [The error of a broken view gives its whole text to a user who has no privilege on it](broken_view_tells_anybody_its_text.md) |  |
 | [A clone passes its maker's `capture_budget`](clone_passes_the_capture_budget.md) |  |
 | [A reader of a view got the values that it hides from the bounds of her own copy](copy_of_a_view_shows_a_value_that_it_hides.md) | One more pass over each number that is stored. `DESCRIBE CAPTURE` scans each column that it describes. |
+| [A filtered count over a `LIMIT` or a rank singles out a customer](count_over_a_limit_or_rank_singles_out_a_customer.md) |  |
 | [Other users of the machine can read the data folder](data_folder_is_readable_by_all.md) | A backup must run as the folder's owner. |
 | [A demoted administrator can still commit a `DROP TABLE`](demoted_administrator_commits_writes.md) |  |
 | [A demoted administrator could still make herself another account](demoted_administrator_creates_a_user.md) | One more read of the catalog for such a change, unless `whatif` makes it. |
@@ -622,6 +627,8 @@ Each has a page: how it showed, its cause, its fix and its test. 897 are mended,
 | [`CREATE TABLE IF NOT EXISTS` settled for an analyst's capture](if_not_exists_settles_for_an_analysts_capture.md) | PostgreSQL skips whoever owns the relation. |
 | [Errors told the names behind a link that leaves an `--import-folder`, and a link could be swapped after the check](import_folder_tells_of_links_that_leave_it.md) |  |
 | [Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups by customer](inserted_group_key_singles_out_a_customer.md) | Under `ALL`, such a user can no longer insert into that table or set such a key, until the owner adds a line for it. |
+| [A key that is compared with its own maximum or mean singles out a customer](key_compared_with_its_own_maximum_singles_out_a_customer.md) |  |
+| [A key that is shown only for large groups singles out a customer](key_shown_only_for_large_groups_singles_out_a_customer.md) |  |
 | [A kill can lose audit lines that wait for a stalled reader](kill_loses_queued_audit_lines.md) | After a kill some lines may come twice. They are still lost if the disk fails too, or the node never starts again. |
 | [A statement whose node was killed left no audit line](killed_node_leaves_no_audit_line.md) | About twice the lines in the log, and one more write to it before each statement. |
 | [A killed node lost the lines that were queued for its log's reader](killed_node_loses_lines_queued_for_a_pipe.md) | A reader that stalls stops statements once the pipe is full, which is usually at 64 KiB and no longer at 4 MiB. Where the log is no file, each statement waits for the log's thread once or twice; that was not timed. A kill can still lose a queued line of a statement's end, and those of what an administrator may do during a stall, which includes ending sessions. |
@@ -829,13 +836,14 @@ Each has a page: how it showed, its cause, its fix and its test. 897 are mended,
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
 | [Sweeps in `FROM` that each fit alone got `53200`](crowded_statement_in_from_is_refused.md) | Its finished points are computed again. A sweep that has sent rows to its client can still be refused. |
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
-| [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) | A capture over a view that stays needs `REFRESH CAPTURE` before its table can be purged. |
+| [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) |  |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | One more listing before an error. |
 | [A Delta table that was written from a frame with a pandas period cannot be read](delta_with_a_pandas_period_is_unreadable.md) |  |
 | [A `DISTINCT` aggregate of long values was refused for memory, and did not spill](distinct_of_long_values_does_not_spill.md) | The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then. One that cannot spill also gets further, and is stopped by the node's limit: a window over long values took 234 of 256 MiB, where it had taken 191, and 513 of 512. The node survived. |
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
+| [Dropping an unread column stops the schedule and the purge of a capture over a view](drop_of_an_unread_column_stops_schedule_and_purge_over_a_view.md) |  |
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
 | [An everyday capture of an earlier version could not be read once its tables were dropped](everyday_older_capture_is_lost_with_its_tables.md) | From its terms, such a capture [can miss an overflow](older_capture_skips_an_overflow.md), as it did in the version that made it. |
 | [An `EXISTS` got `53200` on 512 MiB, and was answered on 400 and on 700](exists_is_refused_where_a_smaller_node_spills.md) |  |
@@ -851,6 +859,7 @@ Each has a page: how it showed, its cause, its fix and its test. 897 are mended,
 | [Two harmless changes are taken for conflicts](harmless_changes_are_taken_for_conflicts.md) | None of its own. |
 | [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | One more small file and one more key in the commit for each such cursor. If that file cannot be staged, the commit fails. A dropped temporary table counts against its user's quota until the cursor is closed. |
 | [A folder's table is refused for a column that it does not have](hidden_column_of_two_types_stops_a_folder_table.md) |  |
+| [A hidden column of two types stops a table if a folder's name has it too](hidden_column_of_two_types_stops_a_table_if_a_folder_has_it.md) |  |
 | [An Iceberg table of format 1 cannot be read once a partition field has been dropped](iceberg_is_refused_after_a_partition_field_is_dropped.md) | The metadata's JSON is passed over once more. |
 | [An Iceberg table that is partitioned by a column such as "région" cannot be read](iceberg_is_refused_for_a_partition_with_an_accent.md) |  |
 | [An Iceberg table that is partitioned by a `uuid` column cannot be read](iceberg_partitioned_by_a_uuid_is_refused.md) |  |
@@ -877,6 +886,7 @@ Each has a page: how it showed, its cause, its fix and its test. 897 are mended,
 | [A `SELECT` with neither columns nor `FROM` was refused in some places](more_small_differences_from_postgresql.md) |  |
 | [A named scenario that read a view was accepted, and failed at every use](named_scenario_cannot_read_a_view.md) |  |
 | [The reference says that anyone can use a named scenario, but it takes a grant](named_scenario_is_not_for_anyone.md) |  |
+| [A view of a sweep whose `COMPARE` selects the input cannot be read](new_view_of_a_sweep_over_a_compare_cannot_be_read.md) | Such a question goes by the columns of each use. |
 | [No capture could be made while `pg_temp` was first in the search path](no_capture_while_pg_temp_is_first.md) |  |
 | [An older capture that is in doubt cannot be read once its tables are dropped](older_capture_in_doubt_is_lost_with_its_tables.md) | An accepted capture may give a number in place of an error. |
 | [One `REFRESH` of many captures takes a table past its bound on captures](one_refresh_passes_the_bound_on_a_tables_captures.md) |  |

@@ -13,4 +13,4 @@ To tell a view's columns from its text was tried first, and undone. It dropped v
 
 **Test.** `golden/drop_column_cascades.slt`.
 
-**Cost.** A capture over a view that stays needs `REFRESH CAPTURE` before its table can be purged.
+**Cost.** None.

@@ -21,6 +21,7 @@ use crate::tokens::{raw_tokens, start};
 use crate::{Kind, Mention, Rewritten, parse, quote, quote_relation, string_literal};
 
 const FUNCTION: &str = "as stored";
+const LOST: &str = "which has it no longer";
 const END: &str = " AS \"as stored\")";
 
 /// A question in parentheses, or a call of `what_if` or its kin, in a text.
@@ -122,8 +123,13 @@ impl AsStored {
             _ => "See that its query, which pg_views has, takes the right columns of today. Then make it again.".into(),
         };
         let keys = if self.relation.is_none() { " BY (…) fixes the keys of a COMPARE." } else { "" };
-        Error::new(code, format!("{kind} \"{name}\" reads column \"{column}\" of {of}, which has it no longer"))
+        Error::new(code, format!("{kind} \"{name}\" reads column \"{column}\" of {of}, {LOST}"))
             .with_hint(remedy + keys)
+    }
+
+    /// Whether the binder has found that a plan depends on such a column.
+    pub fn is_lost(error: &Error) -> bool {
+        error.message.ends_with(LOST)
     }
 }
 

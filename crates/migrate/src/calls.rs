@@ -6,10 +6,10 @@
 use cluster::Cluster;
 use exact::Result;
 use futures::FutureExt;
-use language::{CallSite, Command, Statement, identifiers, quote_with_schema};
+use language::{CallSite, Command, Statement, quote_with_schema};
 use tables::{Body, Calls, Describe, Entry, NamedScenario, Transaction, View};
 
-use crate::steps::comparisons::{picks_by_place, refusal};
+use crate::steps::comparisons::{may_go_by_place, refusal};
 
 /// Its text as a statement, if that has questions which are not recorded.
 pub(crate) fn unrecorded(entry: &Entry) -> Option<String> {
@@ -21,13 +21,13 @@ pub(crate) fn unrecorded(entry: &Entry) -> Option<String> {
     CallSite::all_within(&statement).is_ok_and(|sites| !sites.is_empty()).then_some(statement)
 }
 
-/// `hides_keys` tells whether a capture or a view has a `DISTINCT` or a question.
+/// `hiding_keys` are the views, and the captures that have a `DISTINCT`.
 pub(crate) async fn recorded(
     cluster: &Cluster,
     old: &Entry,
     statement: &str,
     describe: &Describe<'_>,
-    hides_keys: impl Fn(tables::Id) -> bool,
+    hiding_keys: &[&Entry],
 ) -> Result<Entry> {
     let as_meant = |question: String| {
         let describing = async move {
@@ -39,27 +39,38 @@ pub(crate) async fn recorded(
         describing.boxed()
     };
     let (mut entry, mut calls) = (old.clone(), Calls::of(statement, &as_meant).await?);
+    // Version 0.4 took no number for a key behind a `DISTINCT` or a question.
+    let text = View::as_written(statement).to_lowercase();
+    let words = Vec::from_iter(text.split(|it: char| !it.is_alphanumeric() && it != '_'));
+    let mut compared = words.iter().skip_while(|word| **word != "compare");
+    let is_named = |it: &&Entry| {
+        old.asked().iter().any(|binding| binding.id == it.id)
+            || it.table.name.rsplit('.').take(1).any(|bare| words.contains(&bare))
+    };
+    let is_in_doubt = calls.columns.iter().flatten().any(|columns| has_number_as_key(columns))
+        && (compared.any(|word| ["distinct", "what", "what_if", "answer"].contains(word))
+            || hiding_keys.iter().any(is_named))
+        && may_go_by_place(View::as_written(statement));
     match &mut entry.body {
-        Body::Scenario(scenario) => scenario.calls = Some(calls),
+        Body::Scenario(scenario) => {
+            scenario.calls = Some(calls);
+            scenario.names.iter_mut().filter(|_| is_in_doubt).for_each(|binding| binding.id = tables::Id::UNKNOWN);
+        }
         Body::View(view) => {
             let then = Vec::from_iter(entry.table.columns.iter().map(|column| column.name.clone()));
             let fields = describe(quote_with_schema(&entry.table.name)).await?;
             let now = fields.map_or(then.clone(), |fields| fields.into_iter().map(|field| field.name).collect());
-            let words = identifiers(statement);
             let has_list =
                 |it: Statement| matches!(it.command, Command::Select { select, .. } if select.has_column_list());
-            let is_shifted = match (words.contains("compare"), Statement::parse(statement).is_ok_and(has_list)) {
+            let is_shifted = match (words.contains(&"compare"), Statement::parse(statement).is_ok_and(has_list)) {
                 (true, true) => now != then,
                 (true, false) => !then.iter().all(|name| now.contains(name)),
                 (false, has_list) => has_list && !now.starts_with(&then),
             };
-            // Version 0.4 took no number for a key behind a `DISTINCT` or a question.
-            let may_have_new_keys = calls.columns.iter().flatten().any(|columns| has_number_as_key(columns))
-                && (words.contains("distinct")
-                    || calls.columns.len() > 1
-                    || view.asked.iter().any(|it| hides_keys(it.id)));
-            let shows_the_rest = then.last().is_some_and(|name| name == "change");
-            if is_shifted || (may_have_new_keys && !shows_the_rest && picks_by_place(View::as_written(statement))) {
+            let shows_all = text.starts_with("select *")
+                && then.last().is_some_and(|name| name == "change")
+                && calls.columns.iter().flatten().all(|columns| columns.len() <= then.len());
+            if is_shifted || (is_in_doubt && !shows_all) {
                 view.refusal = Some(refusal(&entry.table.name));
             }
             // One that has just a question's columns tells their order.

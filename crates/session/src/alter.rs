@@ -5,7 +5,9 @@
 
 use algebra::Distribution;
 use exact::{Code, Column, Error, Expr, Function, Result};
-use language::{AlterTable, Alteration, DropNames, Name, Statement, Table, TableColumn, Written, quote_with_schema};
+use language::{
+    AlterTable, Alteration, AsStored, DropNames, Name, Statement, Table, TableColumn, Written, quote_with_schema,
+};
 use load::Loader;
 use statement::Call;
 use tables::{Entry, Kind, unknown};
@@ -203,6 +205,9 @@ impl Shape<'_> {
 async fn drop_broken_views(call: &Call, resolver: Resolver<'_>, new: &Entry) -> Result<()> {
     let (before, after) = (call.transaction.frozen().await?, call.transaction.frozen().await?);
     after.put(new.clone(), vec![]);
+    // A lost column is bound without its type. Inside a question only words tell, and those prove nothing.
+    let is_proof =
+        |error: &Error| AsStored::is_lost(error) || [Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH].contains(&error.code);
     let mut names = vec![];
     for view in call.transaction.views_over(new.id).await? {
         let name = &view.table.name;
@@ -210,10 +215,12 @@ async fn drop_broken_views(call: &Call, resolver: Resolver<'_>, new: &Entry) -> 
         let bound = |transaction| describe(Resolver { transaction, scenario: None, ..resolver }, &statement, 0);
         match bound(&after).await {
             Ok(_) => {}
-            Err(error) if error.code == Code::UNKNOWN_COLUMN && bound(&before).await.is_ok() => {
+            Err(error) if is_proof(&error) && bound(&before).await.is_ok() => {
                 call.notice(format!("drop cascades to view {name}"));
                 names.push(Name { text: name.clone(), position: 1 });
             }
+            // A question keeps no column from being dropped.
+            Err(error) if error.code == Code::UNKNOWN_COLUMN => {}
             Err(_) => return Err(may_depend(name, "a column that is to be dropped")),
         }
     }

@@ -59,9 +59,9 @@ impl Binding {
         Binding { name: name.to_owned(), id, columns: columns.into_iter().enumerate().map(bound).collect() }
     }
 
-    /// Whether the entry has just the columns that the relation had, under the same names.
-    pub(crate) fn has_columns_of(&self, entry: &Entry) -> bool {
-        self.columns.iter().map(|column| (column.name.as_str(), column.id)).eq(entry.column_ids())
+    /// Whether these are just the columns that the relation had, under the same names.
+    pub(crate) fn has_columns<'a>(&'a self, columns: impl Iterator<Item = (&'a str, Id)>) -> bool {
+        self.columns.iter().map(|column| (column.name.as_str(), column.id)).eq(columns)
     }
 }
 

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use language::{AsStored, Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal};
 
 use crate::entry::{Entry, Found};
-use crate::records::{Binding, BoundColumn, Id, NamedScenario};
+use crate::records::{Binding, BoundColumn, Id, NamedScenario, PinnedTable};
 use crate::reference::{Mismatch, Reference};
 use crate::transaction::Transaction;
 
@@ -33,13 +33,20 @@ impl NamedScenario {
 impl Transaction {
     /// The statement with a subquery in the place of each view that it reads.
     pub async fn write_out_views(&self, statement: &str) -> Result<Rewritten> {
-        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0 }.write(statement, None).await
+        self.write_out_views_over(statement, &[]).await
+    }
+
+    /// The same, as if these tables still had the columns that they were pinned with.
+    pub async fn write_out_views_over(&self, statement: &str, pinned: &[PinnedTable]) -> Result<Rewritten> {
+        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0, pinned }
+            .write(statement, None)
+            .await
     }
 
     /// A named scenario's statements, with the views that they read written out.
     pub async fn write_out_scenario(&self, scenario: &Entry) -> Result<String> {
         let statement = NamedScenario::statement(scenario.scenario_text().expect("it is a scenario"));
-        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0 };
+        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[] };
         Ok(writer.write(&statement, Some(scenario)).await?.text.split_off(SCENARIO_HEAD.len()))
     }
 
@@ -47,7 +54,7 @@ impl Transaction {
     pub async fn write_out_question(&self, holder: &Entry, question: &str) -> Result<String> {
         const HEAD: &str = "SELECT 1 FROM ";
         let statement = format!("{HEAD}{question}");
-        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0 };
+        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[] };
         Ok(writer.write(&statement, Some(holder)).await?.text.split_off(HEAD.len()))
     }
 
@@ -66,7 +73,7 @@ impl Transaction {
         Ok(self.find_readable(&binding.name).await?.is_some_and(|Found { entry, .. }| {
             entry.id == binding.id
                 && entry.version().is_some_and(|version| version.restructured_in == 0)
-                && binding.has_columns_of(&entry)
+                && binding.has_columns(entry.column_ids())
         }))
     }
 }
@@ -77,6 +84,7 @@ struct Writer<'a> {
     mentions: Vec<Mention>,
     /// Inside how many views the text is.
     depth: usize,
+    pinned: &'a [PinnedTable],
 }
 
 impl Writer<'_> {
@@ -208,7 +216,9 @@ impl Writer<'_> {
             None if mention.is_read() => self.item_of_from(entry).await?,
             None => quote_with_schema(name),
         };
-        if binding.has_columns_of(entry) {
+        let pinned = self.pinned.iter().find(|table| table.id == entry.id);
+        let present = pinned.map_or_else(|| Vec::from_iter(entry.column_ids()), |table| table.column_ids().collect());
+        if binding.has_columns(present.iter().copied()) {
             return Ok(item);
         } else if !mention.is_read() {
             let filled = Vec::from_iter(binding.columns.iter().take(mention.columns_taken).map(|it| it.name.as_str()));
@@ -222,7 +232,7 @@ impl Writer<'_> {
         let goes_by_id = entry.id == binding.id && entry.kind() == Kind::Table;
         let (mut columns, used) = (vec![], Vec::from_iter(binding.columns.iter().filter(|column| column.is_used)));
         for BoundColumn { name, id, .. } in &used {
-            let now = entry.column_ids().find(|now| if goes_by_id { now.1 == *id } else { now.0 == name });
+            let now = present.iter().copied().find(|now| if goes_by_id { now.1 == *id } else { now.0 == name });
             match now {
                 Some((now, _)) => columns.push((now, name.as_str())),
                 // Only the binder can tell whether a view reads it.

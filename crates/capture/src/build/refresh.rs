@@ -125,6 +125,12 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
         if tables.stored[&pinned.name].entry.version().is_some_and(|now| now.restructured_in > pinned.number)
             && reads(&origin.over_tables, &pinned.name)? > reads(&origin.definition, &pinned.name)?
             && call.transaction.write_out_views(&origin.definition).await?.text != origin.over_tables
+            && call
+                .transaction
+                .write_out_views_over(&origin.definition, &origin.tables)
+                .await
+                .ok()
+                .is_none_or(|it| it.text != origin.over_tables)
         {
             let message = format!(
                 "\"{}\" has been restructured under other views, which only REFRESH CAPTURE may follow",

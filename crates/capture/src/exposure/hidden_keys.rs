@@ -19,51 +19,70 @@ use super::links::{Lineage, TableColumn};
 /// Each hidden key, and whether it is only an amount that ranks. The query's `operators` come after their inputs.
 pub(super) fn hidden_keys<'a>(operators: &[&'a Plan], lineage: &Lineage<'a>) -> Vec<(Column, bool)> {
     let root = operators[operators.len() - 1];
-    let (mut definitions, mut values) = (HashMap::new(), Columns::from_iter(root.columns()));
-    let mut amounts = BTreeSet::new();
-    for operator in operators.iter().rev() {
-        match operator {
-            Plan::Scan { .. } => {
-                amounts.extend(lineage.of(operator.defines().into_iter().filter(|it| values.contains(it))))
-            }
-            Plan::Extend { column, value, .. } => definitions.extend([(*column, value)]),
-            Plan::Aggregate { aggregates, .. } => {
-                aggregates
-                    .iter()
-                    .filter(|(_, it)| it.fold == Fold::Count)
-                    .for_each(|(count, _)| _ = values.remove(count));
-            }
-            _ => {}
+    let (mut definitions, mut constants) = (HashMap::new(), Columns::new());
+    for operator in operators {
+        if let Plan::Extend { column, value, .. } = operator {
+            definitions.insert(*column, value);
         }
-        for (column, from) in computed(operator) {
+        if let Plan::Values { .. } | Plan::Union { .. } | Plan::Extend { .. } = operator {
+            let own = computed(operator, Expr::columns);
+            let is_constant = |column: &Column| own.iter().all(|(it, from)| it != column || from.is_subset(&constants));
+            constants.extend(Vec::from_iter(operator.defines().into_iter().filter(is_constant)));
+        }
+    }
+    let (amounts, result) = (amounts(operators, lineage), lineage.of(root.columns()));
+    let query = Query { operators, lineage, definitions, constants, amounts, result };
+    let mut hidden = vec![];
+    query.search(root, Shown { keys: Columns::from_iter(root.columns()), ..Shown::default() }, &mut hidden);
+    hidden
+}
+
+/// What the result's values are made of, but for what is only counted or tested.
+pub(super) fn amounts<'a>(operators: &[&'a Plan], lineage: &Lineage<'a>) -> BTreeSet<TableColumn<'a>> {
+    fn untested(value: &Expr) -> Columns {
+        match value {
+            Expr::Call { ty: Type::Bool, .. } => Columns::new(),
+            Expr::Call { args, .. } => args.iter().flat_map(untested).collect(),
+            other => other.columns(),
+        }
+    }
+    let (mut values, mut amounts) = (Columns::from_iter(operators[operators.len() - 1].columns()), BTreeSet::new());
+    for operator in operators.iter().rev() {
+        if let Plan::Scan { .. } = operator {
+            amounts.extend(lineage.of(operator.defines().into_iter().filter(|it| values.contains(it))));
+        } else if let Plan::Aggregate { aggregates, .. } = operator {
+            aggregates.iter().filter(|(_, it)| it.fold == Fold::Count).for_each(|(count, _)| _ = values.remove(count));
+        }
+        for (column, from) in computed(operator, untested) {
             if values.contains(&column) {
                 values.extend(from);
             }
         }
     }
-    let query = Query { operators, lineage, definitions, amounts, result: lineage.of(root.columns()) };
-    let mut hidden = vec![];
-    query.search(root, Shown { keys: Columns::from_iter(root.columns()), is_folded: false }, &mut hidden);
-    hidden
+    amounts
 }
 
 struct Query<'q, 'a> {
     operators: &'q [&'a Plan],
     lineage: &'q Lineage<'a>,
     definitions: HashMap<Column, &'a Expr>,
+    /// What no table has a part in, such as the number of a grouping set.
+    constants: Columns,
     /// What the result's values are made of.
     result: BTreeSet<TableColumn<'a>>,
-    /// The same, but for what is only counted.
     amounts: BTreeSet<TableColumn<'a>>,
 }
 
 /// What the result tells of an operator's rows.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Shown {
     /// The values that it has for every one of them.
     keys: Columns,
     /// It has their groups, and not the rows.
     is_folded: bool,
+    /// What decides whether they reach it, before they are grouped and after.
+    tested: Columns,
+    tested_later: Columns,
 }
 
 impl Query<'_, '_> {
@@ -75,27 +94,33 @@ impl Query<'_, '_> {
                 // A key that has several spellings is shown as the least of them.
                 let least =
                     aggregates.iter().filter(|(column, it)| it.fold == Fold::Min && shown.keys.contains(column));
-                let least =
-                    Vec::from_iter(least.filter_map(|(_, it)| copied(&it.argument)).map(|it| self.original(it)));
+                let least = Vec::from_iter(
+                    least.filter_map(|(_, it)| copied(&it.argument, &self.constants)).map(|it| self.original(it)),
+                );
                 let (kept, others): (Vec<_>, Vec<_>) =
                     keys.iter().partition(|key| shown.keys.contains(key) || least.contains(&self.original(**key)));
-                shown = Shown { keys: Columns::from_iter(kept), is_folded: true };
+                (shown.keys, shown.is_folded) = (Columns::from_iter(kept), true);
+                shown.tested_later.extend(std::mem::take(&mut shown.tested));
                 hidden.extend(others.into_iter().filter(|key| !self.is_shown(*key, &shown)).map(|key| (key, false)));
             }
             Plan::Window { window, .. } => self.search_window(operator, window, &shown, hidden),
             Plan::Limit { input, .. } => {
                 let order = Vec::from_iter(input.order().iter().map(|key| key.column));
                 let order = if order.is_empty() { input.columns() } else { order };
-                let telling = order.into_iter().filter(|key| !self.is_all_of(*key, &self.result));
+                let met = self.all_above(&shown);
+                shown.tested.extend(order.iter().copied());
+                let telling = order.into_iter().filter(|key| !self.is_all_of(*key, &met));
                 hidden.extend(telling.map(|key| (key, self.is_amount(key))));
             }
-            Plan::Extend { column, value, .. } if shown.keys.contains(column) => shown.keys.extend(copied(value)),
-            // A join's conditions are links already, and an order without a limit changes no row. The others go row by row.
-            Plan::Join { .. }
-            | Plan::Sort { .. }
+            Plan::Extend { column, value, .. } if shown.keys.contains(column) => {
+                shown.keys.extend(copied(value, &self.constants))
+            }
+            // A join's conditions are links already.
+            Plan::Join { .. } | Plan::Filter { .. } => shown.tested.extend(operator.reads()),
+            // An order without a limit changes no row, and the others go row by row.
+            Plan::Sort { .. }
             | Plan::Scan { .. }
             | Plan::Values { .. }
-            | Plan::Filter { .. }
             | Plan::Extend { .. }
             | Plan::Keep { .. }
             | Plan::Series { .. }
@@ -113,7 +138,7 @@ impl Query<'_, '_> {
                 Plan::Join { .. } | Plan::Filter { .. } | Plan::Limit { .. } => Columns::default(),
                 _ => shown.keys.clone(),
             };
-            self.search(input, Shown { keys, is_folded: shown.is_folded }, hidden);
+            self.search(input, Shown { keys, ..shown.clone() }, hidden);
         }
     }
 
@@ -145,15 +170,20 @@ impl Query<'_, '_> {
                 _ => Vec::from_iter(operator.reads()),
             };
             meets_all |= steering.iter().any(|column| reached.contains(column));
-            for (column, from) in computed(operator) {
+            for (column, from) in computed(operator, Expr::columns) {
                 if !from.is_disjoint(&reached) {
                     reached.insert(column);
                 }
             }
         }
-        let mut met = self.lineage.of(reached);
-        met.extend(self.result.iter().filter(|_| meets_all));
+        let mut met = if meets_all { self.all_above(shown) } else { BTreeSet::new() };
+        met.extend(self.lineage.of(reached.into_iter().chain(shown.tested.iter().copied())));
         met
+    }
+
+    /// What the result is made of, and all that is tested on the way to it.
+    fn all_above(&self, shown: &Shown) -> BTreeSet<TableColumn<'_>> {
+        &self.lineage.of(shown.tested.iter().chain(&shown.tested_later).copied()) | &self.result
     }
 
     /// Whether the result has it, or all that it is computed from.
@@ -171,7 +201,7 @@ impl Query<'_, '_> {
 
     /// The first of the columns that are copies of each other.
     fn original(&self, mut column: Column) -> Column {
-        while let Some(earlier) = self.definitions.get(&column).and_then(|value| copied(value)) {
+        while let Some(earlier) = self.definitions.get(&column).and_then(|value| copied(value, &self.constants)) {
             column = earlier;
         }
         column
@@ -188,37 +218,38 @@ impl Query<'_, '_> {
 }
 
 /// The columns that an operator computes, each with those that it is computed from.
-fn computed(operator: &Plan) -> Vec<(Column, Columns)> {
+fn computed(operator: &Plan, columns_of: fn(&Expr) -> Columns) -> Vec<(Column, Columns)> {
     match operator {
         Plan::Aggregate { aggregates, .. } => {
-            aggregates.iter().map(|(column, aggregate)| (*column, aggregate.argument.columns())).collect()
+            aggregates.iter().map(|(column, aggregate)| (*column, columns_of(&aggregate.argument))).collect()
         }
         Plan::Union { inputs, columns } => {
             let pairs = inputs.iter().flat_map(|input| columns.iter().zip(input.columns()));
             pairs.map(|(column, theirs)| (*column, Columns::from_iter([theirs]))).collect()
         }
         _ => {
-            let read = Columns::from_iter(operator.exprs().into_iter().flat_map(Expr::columns));
+            let read = Columns::from_iter(operator.exprs().into_iter().flat_map(columns_of));
             operator.defines().into_iter().map(|column| (column, read.clone())).collect()
         }
     }
 }
 
 /// The column that can be told from a value: but for its spelling, or for a label in the grouping sets that lack it.
-fn copied(value: &Expr) -> Option<Column> {
+fn copied(value: &Expr, constants: &Columns) -> Option<Column> {
     use Function::*;
     let Expr::Call { function, args, ty } = value else { return value.columns().pop_first() };
     let operands = match function {
-        Canonical | Spelled | Unpadded | Upper | Lower | InitCap | Negate => return copied(&args[0]),
+        Canonical | Spelled | Unpadded | Upper | Lower | InitCap | Negate => return copied(&args[0], constants),
         Cast if [*ty, args[0].ty()].contains(&Type::Text) || (args[0].ty().is_integer() && *ty != Type::Bool) => {
-            return copied(&args[0]);
+            return copied(&args[0], constants);
         }
         Coalesce | Append | Concat | Add | Subtract => Vec::from_iter(args),
         // Its tests are at the even places, before the last.
-        Case => args.chunks(2).filter_map(<[Expr]>::last).collect(),
+        Case if args.chunks_exact(2).all(|it| it[0].columns().is_subset(constants)) => {
+            args.chunks(2).filter_map(<[Expr]>::last).collect()
+        }
         _ => return None,
     };
     let [operand] = Vec::from_iter(operands.into_iter().filter(|it| !it.columns().is_empty()))[..] else { return None };
-    let is_tested = |key: &Column| *function == Case && args.chunks_exact(2).any(|it| it[0].columns().contains(key));
-    copied(operand).filter(|key| !is_tested(key))
+    copied(operand, constants)
 }

@@ -6,7 +6,7 @@ use algebra::{Plan, Source};
 use exact::{Column, Columns, Expr, Fold, Function, Type};
 use itertools::Itertools;
 
-use super::hidden_keys::hidden_keys;
+use super::hidden_keys::{amounts, hidden_keys};
 
 /// A table, and a position among its columns.
 pub(super) type TableColumn<'a> = (&'a str, usize);
@@ -22,12 +22,15 @@ pub(super) struct Link<'a> {
 }
 
 /// All equalities, all comparisons of two tables, and whatever else decides which rows go together, in a condition, a grouping or an order.
-pub(super) fn links(query: &Plan) -> BTreeSet<Link<'_>> {
+pub(super) fn links<'a>(query: &'a Plan) -> BTreeSet<Link<'a>> {
     let mut operators = vec![];
     query.walk(&mut |operator| operators.push(operator));
     let mut lineage = Lineage::default();
     operators.reverse();
     operators.iter().for_each(|operator| lineage.take_in(operator));
+    let amounts = amounts(&operators, &lineage);
+    let settled = |link: Link<'a>| Link { is_amount: link.is_amount && amounts.contains(&link.own), ..link };
+    lineage.links = std::mem::take(&mut lineage.links).into_iter().map(settled).collect();
     for (key, is_amount) in hidden_keys(&operators, &lineage) {
         let with_itself = |own| Link { own, other: own, is_equality: false, is_amount };
         lineage.links.extend(lineage.of([key]).into_iter().map(with_itself));
@@ -39,7 +42,7 @@ pub(super) fn links(query: &Plan) -> BTreeSet<Link<'_>> {
 #[derive(Default)]
 pub(super) struct Lineage<'a> {
     origins: HashMap<Column, BTreeSet<TableColumn<'a>>>,
-    /// The scans that each comes from, by their first columns.
+    /// The scans and windows that each comes from, by their first columns. Values that agree in these are of one row.
     scans: HashMap<Column, Columns>,
     /// Those that may have a value of one row, and not only sums and counts.
     of_one_row: Columns,
@@ -70,7 +73,10 @@ impl<'a> Lineage<'a> {
             }
             Plan::Window { window, .. } => {
                 let read = Vec::from_iter(operator.exprs().into_iter().flat_map(Expr::columns));
-                window.calls.iter().for_each(|(column, _)| self.derive(*column, read.clone()));
+                for (column, _) in &window.calls {
+                    self.derive(*column, read.clone());
+                    self.scans.entry(*column).or_default().insert(window.calls[0].0);
+                }
                 self.group_by(&window.partition);
             }
             Plan::Extend { column, .. } | Plan::Series { column, .. } => self.derive(*column, operator.reads()),
@@ -91,7 +97,8 @@ impl<'a> Lineage<'a> {
                         if is_equality || is_condition || a.0 != b.0 {
                             self.link(Link { own: *a, other: *b, is_equality, is_amount: false });
                         } else if self.scans.get(one) != self.scans.get(other) {
-                            let is_amount = self.is_total(*one) || self.is_total(*other);
+                            let is_windowed = !self.scans[one].is_disjoint(&self.scans[other]);
+                            let is_amount = is_windowed || self.is_total(*one) || self.is_total(*other);
                             self.link(Link { own: *a, other: *b, is_equality, is_amount });
                         }
                     }

@@ -69,7 +69,7 @@ impl State {
         let mut contents = Contents { notices: self.notices, ..Contents::default() };
         let schemas = outlines.iter().map(|it| &*it.fields).unique_by(|fields| fields.as_ptr()).collect_vec();
         add_stored_columns(&mut contents, &schemas, location);
-        contents.folder_columns = add_columns_of_folders(&mut contents.columns, &self.files);
+        contents.folder_columns = add_columns_of_folders(&mut contents, &self.files);
         for (object, outline) in self.files.iter().zip(&outlines) {
             contents.files.push(outline.describe(object, &contents.columns).map_err(|error| object.blame(error))?);
         }
@@ -107,11 +107,12 @@ fn add_stored_columns(contents: &mut Contents, schemas: &[&[StoredField]], locat
 }
 
 /// One for each name that only folders have, outermost first. Gives their number.
-fn add_columns_of_folders(columns: &mut Columns, files: &[Object]) -> usize {
+fn add_columns_of_folders(Contents { columns, mixed, .. }: &mut Contents, files: &[Object]) -> usize {
     let (stored, mut texts) = (columns.all.len(), BTreeMap::<_, Vec<_>>::new());
     for (name, text) in files.iter().flat_map(|it| folder_values(&it.file.key).collect_vec().into_iter().rev()).unique()
     {
-        if !name.is_empty() && position_of(columns, &name).is_none() {
+        let is_left_out = mixed.iter().any(|(column, _)| !places_of(column, &[&name]).is_empty());
+        if !name.is_empty() && !is_left_out && position_of(columns, &name).is_none() {
             columns.all.push(LakeColumn::named(&name, Type::Text));
         }
         if let Some(position) = position_of(columns, &name).filter(|position| *position >= stored) {

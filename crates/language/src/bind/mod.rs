@@ -268,7 +268,7 @@ impl<'a> Binder<'a> {
     /// The plan and the fields of a `SELECT`.
     pub fn query(&mut self, select: &Select) -> Result<Query> {
         self.with_stable_values_held_if_needed(|binder| {
-            binder.with_recipes_if_they_fit(|binder| binder.whole_query(select))
+            binder.with_recipes_if_they_fit(|binder| binder.with_fitting_stand_ins(|it| it.whole_query(select)))
         })
     }
 
@@ -316,7 +316,7 @@ impl<'a> Binder<'a> {
             self.rehearse(|binder| binder.rows(tree, Consumer::Query))?;
         }
         let consumer = if self.typing.parameters.is_some() { Consumer::Capture } else { Consumer::Client };
-        let rows = self.rows(tree, consumer).map_err(|error| self.lost.blamed_for(error))?;
+        let rows = self.rows(tree, consumer)?;
         let BoundQuery { plan, outputs } = self.with_padded_outputs(tree, rows)?;
         let plan = self.finish_plan(plan)?;
         let fields = outputs.into_iter().map(|output| self.field(output.name, output.column)).collect();

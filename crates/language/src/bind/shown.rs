@@ -19,16 +19,9 @@ const FIRST_LOST: usize = 2 * FIRST_LACKING;
 #[derive(Default)]
 pub(super) struct Lost {
     errors: Vec<Error>,
-    /// That of the first whose type is not known.
-    untyped: Option<Error>,
-}
-
-impl Lost {
-    /// Such a column is taken for a text, so what computes with it may not be bound at all.
-    pub fn blamed_for(&self, error: Error) -> Error {
-        let is_about_types = [Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH].contains(&error.code);
-        self.untyped.clone().filter(|_| is_about_types).unwrap_or(error)
-    }
+    /// Whether one's type is not known, and what it is then taken for, if not for a text.
+    is_untyped: bool,
+    stand_in: Option<Type>,
 }
 
 /// One of the columns that a relation shows in `FROM`.
@@ -90,10 +83,9 @@ impl Binder<'_> {
                 columns.push(found[columns.iter().filter(|it| it.0 == *name).count()].clone());
                 continue;
             }
-            let (column, error) = (self.builder.column(ty.unwrap_or(Type::Text)), stored.lost(name));
-            if ty.is_none() {
-                self.lost.untyped.get_or_insert(error.clone());
-            }
+            let (column, error) =
+                (self.builder.column(ty.or(self.lost.stand_in).unwrap_or(Type::Text)), stored.lost(name));
+            self.lost.is_untyped |= ty.is_none();
             let place = self.lost.errors.iter().position(|known| *known == error).unwrap_or_else(|| {
                 self.lost.errors.push(error);
                 self.lost.errors.len() - 1
@@ -118,6 +110,28 @@ impl Binder<'_> {
             };
         }
         Ok(columns)
+    }
+
+    /// Binds a whole plan. An error of types may come from a lost column's stand-in, so others are tried.
+    pub(super) fn with_fitting_stand_ins<T>(&mut self, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+        let is_about_types = |bound: &Result<T>| {
+            bound.as_ref().is_err_and(|error| [Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH].contains(&error.code))
+        };
+        let (typing, first_switch) = (self.typing.clone(), self.subqueries.first_switch);
+        let first = bind(self);
+        if !self.lost.is_untyped || !is_about_types(&first) {
+            return first;
+        }
+        for ty in [Type::Int4, Type::Date, Type::Timestamp, Type::Bool, Type::Interval, Type::Uuid] {
+            self.start_again(typing.clone(), first_switch);
+            self.lost.stand_in = Some(ty);
+            let bound = bind(self);
+            self.lost.stand_in = None;
+            if bound.as_ref().err().is_none_or(AsStored::is_lost) {
+                return bound;
+            }
+        }
+        first
     }
 
     /// Whether a column of the plan has only the values of the `lacking` one at this place in this relation, or a NULL that fits it.

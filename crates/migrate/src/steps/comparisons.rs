@@ -3,7 +3,7 @@
 //! A view that hands all those columns on is found out later, by its own (`calls`). One that picks some by their places is not.
 
 use exact::{Code, Error, Result};
-use language::tokens::{has_star, is_word, raw_tokens};
+use language::tokens::{has_star, is_reserved, is_word, raw_tokens};
 use language::{Command, Statement};
 use sqlparser::tokenizer::Token;
 
@@ -26,7 +26,7 @@ pub(crate) fn refusal(view: &str) -> Error {
     Error::new(Code::new(b"55000"), message).with_hint(hint)
 }
 
-pub(crate) fn picks_by_place(query: &str) -> bool {
+fn picks_by_place(query: &str) -> bool {
     let mut tokens = raw_tokens(&query.to_ascii_lowercase()).unwrap_or_default();
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let starts_a_query =
@@ -39,4 +39,24 @@ pub(crate) fn picks_by_place(query: &str) -> bool {
         && has_numbered_keys(tokens.iter().map(|it| it.token.clone()).collect());
     tokens.windows(2).any(|pair| is_word(&pair[0].token, "compare") && starts_a_query(&pair[1].token))
         && (is_natural || numbers_a_star || Statement::parse(query).is_ok_and(has_list))
+}
+
+/// Whether any statement may take columns by their places, also inside its questions in parentheses.
+pub(crate) fn may_go_by_place(statement: &str) -> bool {
+    let all = raw_tokens(&statement.to_ascii_lowercase()).unwrap_or_default().into_iter().map(|it| it.token);
+    let tokens = Vec::from_iter(all.filter(|token| !matches!(token, Token::Whitespace(_))));
+    let is_alias = |token: &Token| {
+        matches!(token, Token::Word(word) if word.quote_style.is_some() || !is_reserved(&word.value))
+            && !["compare", "filter", "over", "values", "set"].iter().any(|word| is_word(token, word))
+    };
+    let has_list = (0..tokens.len()).any(|at| match &tokens[at..] {
+        [Token::RParen, alias, Token::LParen, ..] => is_alias(alias) || is_word(alias, "as"),
+        [Token::RParen, word, alias, Token::LParen, ..] => is_word(word, "as") && is_alias(alias),
+        _ => false,
+    });
+    let numbers_a_star = tokens.get(1) != Some(&Token::Mul) && has_star(statement) == Ok(true);
+    has_list
+        || picks_by_place(statement)
+        || tokens.iter().any(|token| is_word(token, "natural"))
+        || (numbers_a_star && has_numbered_keys(tokens))
 }

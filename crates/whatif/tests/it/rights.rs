@@ -621,6 +621,14 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
         ("SELECT coalesce(upper(region), 'all'), 'no. ' || id, sum(fee) FROM t GROUP BY ROLLUP (region, id)".into(), ""),
         ("SELECT f, d, sum(fee), sum(sum(fee)) OVER (PARTITION BY f > 1 ORDER BY d) FROM t GROUP BY 1, 2".into(), ""),
         ("SELECT DISTINCT f, d, id FROM t".into(), ""),
+        ("SELECT CASE WHEN grouping(id) = 1 THEN 0 ELSE id END, sum(fee) FROM t GROUP BY ROLLUP (id)".into(), ""),
+        ("SELECT CASE WHEN count(*) > 5 THEN id END, sum(fee) FROM t GROUP BY id".into(), "insert id"),
+        ("SELECT count(*) FROM (SELECT id, minutes FROM t ORDER BY id LIMIT 1) w WHERE minutes > 1".into(), "insert id"),
+        (format!("SELECT count(*) FROM {} WHERE r = 1 AND minutes > 1", ranked("id")), "insert id"),
+        (format!("SELECT min(r) FROM {} WHERE minutes > 1", ranked("id")), "insert id"),
+        ("SELECT sum(fee) FILTER (WHERE id >= m) FROM (SELECT *, max(id) OVER () AS m FROM t) w".into(), "insert id"),
+        ("SELECT sum(CASE WHEN id > (SELECT avg(id) FROM t) THEN fee END) FROM t".into(), "insert id"),
+        ("SELECT sum(CASE WHEN fee > (SELECT avg(fee) FROM t) THEN fee END) FROM t".into(), "insert"),
     ] {
         admin.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann")).unwrap();
         let mut steps = vec![

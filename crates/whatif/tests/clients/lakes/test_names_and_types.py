@@ -195,6 +195,7 @@ class LaterColumns(lake.LakeTest):
         table.append(pa.table({"fee": [2], "note": [7]}))
         self.attach("later", table)
         table.append(pa.table({"fee": [4], "note": ["x"]}))
+        pq.write_to_dataset(pa.table({"fee": [0], "note": [1]}), table.path, ["note"])
         self.assertEqual(self.rows("SELECT sum(fee) FROM t"), [(7,)])
         for sql in ["TABLE later", "ALTER TABLE t REFRESH COLUMNS"]:
             self.assert_fails(sql, "0A000", '"note" has the types')

@@ -1,0 +1,15 @@
+# The upgrade from 0.4 still shifts some lists of names over a `COMPARE`
+
+State: mended
+Class: wrong
+Found by: a tester (a model) of the fixes
+
+**How it showed.** The baseline became the difference in a view that also showed `change`, in one over `answer()`, and in a named scenario.
+
+**Cause.** The migration took a last column `change` for proof that all were shown, and looked neither into strings nor at scenarios.
+
+**Fix.** All three get `55000` until they are made again, or the scenario is refreshed.
+
+**Test.** `formats/unrecorded-calls.slt`.
+
+**Cost.** None.
