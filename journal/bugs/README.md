@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 907 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 915 are mended, and 51 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -44,6 +44,7 @@ Each has a page: how it showed, its cause, its fix and its test. 907 are mended,
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
+| [A capture's statement is refused before a question, once its column or table has changed](statement_before_a_question_still_meets_todays_table.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
@@ -163,7 +164,9 @@ Each has a page: how it showed, its cause, its fix and its test. 907 are mended,
 | [Rows vanished in some runs of a query over a float sum or over groups of a plain numeric](a_subquery_computed_twice_disagrees.md) | Only in what is computed twice: the terms of one float sum are sorted, and have to fit in one node's memory, and `min`, `max` and group keys of plain numerics, floats and intervals go through text. `Function::Spelled` is a new variant, so a node of 0.2 refuses such plans. |
 | [A query with the word `version` or `current_user` in it is computed in floats, or loses its error](a_word_sends_a_query_to_another_engine.md) | Such constructs get `0A000` beside the catalog's relations. No document offered them. |
 | [`COMPARE` on an accepted capture had its sides in two editions of a time zone](accepted_capture_compares_two_editions.md) | That statement is refused until the capture is refreshed. |
+| [An accepted capture took a bound parameter that was read by the new rules](accepted_capture_takes_a_parameter_of_another_edition.md) |  |
 | [An accepted capture answers a scenario that reads a changed time zone with a figure that neither edition gives](accepted_capture_takes_a_scenario_of_another_edition.md) | Such a scenario is rerun, or gets `WI001`. Only the capture's own zones are known to be unchanged, so any other counts. An accepted capture's sweeps go point by point, and it may do without cached levels. |
+| [An accepted capture's scenario took rows of a capture that goes by the new rules](accepted_capture_takes_rows_of_a_rerun_capture.md) |  |
 | [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) |  |
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
 | [After `DROP COLUMN`, a join's list of aliases went by the captured places](aliases_of_a_join_have_the_captured_places.md) |  |
@@ -363,6 +366,7 @@ Each has a page: how it showed, its cause, its fix and its test. 907 are mended,
 | [A question in a sweep's axis fills in a column's captured default](question_in_an_axis_takes_a_columns_old_default.md) |  |
 | [COMPARE over a question in FROM showed the scenario's figures on both sides](question_in_from_is_asked_once.md) | The inner question runs once for each side or point. The same text in two places that have different scenarios gets `0A000`. |
 | [A question in `FROM` read what is stored in the place of a query of the `WITH` around it](question_in_from_overlooks_a_with.md) | Whoever meant what is stored has to write its schema. |
+| [`CREATE VIEW` took a `what_if()` whose question named no such column](question_in_what_if_is_not_checked_by_create_view.md) |  |
 | [A statement's question missed an earlier change that named a table as its capture does](question_misses_a_change_by_a_tables_old_name.md) | Such a change must name the table as it is called today. |
 | [A question's statements computed in a widened column's old type](question_rounds_to_a_widened_columns_old_type.md) |  |
 | [A question went by the old type and default of a retyped column that it did not name](question_still_uses_a_retyped_columns_old_type_and_default.md) |  |
@@ -807,12 +811,14 @@ Each has a page: how it showed, its cause, its fix and its test. 907 are mended,
 
 | Bug | What the fix costs |
 |---|---|
+| [An accepted capture that allows `INSERT` refused a change of fees](accepted_capture_with_an_insert_line_refuses_an_update.md) |  |
 | [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
 | [After `ADD COLUMN`, a `*` under a sort or a window was refused](add_column_stops_a_star_under_a_sort_or_window.md) |  |
 | [After `ADD COLUMN`, an `INSERT` of a union of `*`s was refused](add_column_stops_an_insert_of_a_union_of_stars.md) |  |
 | [After `ADD COLUMN`, an axis was refused beside a named scenario](add_column_stops_sweeps_beside_a_named_scenario.md) |  |
 | [`ALTER CAPTURE … ALLOW (SCENARIO s)` was refused after a rename](allow_scenario_is_refused_after_a_rename.md) |  |
 | [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) |  |
+| [An analyst's sweep got `42P01` for a table that it only changes, if its axis had a question](analyst_loses_a_table_beside_a_question_in_an_axis.md) |  |
 | [An analyst's `what_if()` got `42P01` beside a question, if it changed a table that nothing read](analysts_what_if_loses_a_table_beside_a_question.md) |  |
 | [An archive on S3 takes objects in deeper folders for its own files](archive_on_s3_lists_what_lies_deeper.md) |  |
 | [A sweep's axis is refused if it goes by the places of a captured table's moved columns, or reads one whose type has changed](axis_is_refused_after_a_column_is_dropped.md) |  |
@@ -885,6 +891,7 @@ Each has a page: how it showed, its cause, its fix and its test. 907 are mended,
 | [A folder table with `month=10`, 11 and 12 can no longer be read once `month=01` arrives](month_01_breaks_a_folder_table.md) | While the guess differs from the table's type, each statement passes once over the list of files. |
 | [A `SELECT` with neither columns nor `FROM` was refused in some places](more_small_differences_from_postgresql.md) |  |
 | [A named scenario that read a view was accepted, and failed at every use](named_scenario_cannot_read_a_view.md) |  |
+| [After `ADD COLUMN`, a named scenario got `XX000` if a later statement read its capture](named_scenario_gets_an_internal_error_after_add_column.md) |  |
 | [The reference says that anyone can use a named scenario, but it takes a grant](named_scenario_is_not_for_anyone.md) |  |
 | [A view of a sweep whose `COMPARE` selects the input cannot be read](new_view_of_a_sweep_over_a_compare_cannot_be_read.md) | Such a question goes by the columns of each use. |
 | [No capture could be made while `pg_temp` was first in the search path](no_capture_while_pg_temp_is_first.md) |  |
@@ -946,6 +953,7 @@ Each has a page: how it showed, its cause, its fix and its test. 907 are mended,
 | [sources() ran out of memory numbering the twins of a table that has none](sources_sorts_a_table_without_twins.md) | That aggregate. A table that has twins is still sorted. |
 | [A stable expression without columns failed though there was no row](stable_constant_fails_without_rows.md) | An expression that has a stable call is copied before it is folded. |
 | [A capture's statement failed on today's rows if a later one had a question](statement_before_a_question_fails_on_todays_rows.md) |  |
+| [A statement's large question was held once for each capture](statements_question_is_held_once_for_each_capture.md) | Such a question is asked again wherever it is needed again. |
 | [A named scenario's `INSERT … SELECT *` failed after any change to its table](stored_insert_with_a_star_fails_after_an_alter.md) |  |
 | [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
 | [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
@@ -980,6 +988,7 @@ Each has a page: how it showed, its cause, its fix and its test. 907 are mended,
 | [A view whose query has a constant that fails could not be made](view_of_a_failing_constant_is_refused.md) |  |
 | [A view that takes the columns of `what_if()` by name is refused once they move](view_that_names_what_ifs_columns_is_refused_once_they_move.md) |  |
 | [A view with a column called `scenario` was refused after a reload](view_with_the_word_scenario_is_refused.md) | None. [It still does not look into the scenario](view_is_refused_for_a_table_that_its_scenario_leaves.md). |
+| [`what_if()` refused to set a parameter of a capture that its statements read](what_if_refuses_a_parameter_of_a_capture_that_it_reads.md) |  |
 | [WHY NOT gave 53400 where only one of many operators could affect the row](why_not_gives_up_on_a_question_that_can_fail.md) |  |
 | [With WHY NOT in ALLOW, a query that runs could not be captured](why_not_makes_the_capture_fail.md) | Such a capture needs its pinned versions for `WHY NOT`. |
 | [`WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present](why_not_refuses_a_query_with_age.md) |  |

@@ -87,7 +87,7 @@ impl Names {
             return Err(tables::unknown(Kind::Table, &unplaced(name)));
         }
 
-        lookup.forget_idle_tables(&mentioned, &what_if);
+        lookup.forget_idle_tables(&statement.command, &mentioned, &what_if);
         let Lookup { scope, inner, written_out, .. } = lookup;
         let inner = Question::at_each_place(&inner, &scope, &what_if, &mentioned);
         let reads_its_target =
@@ -144,8 +144,11 @@ impl<'a> Lookup<'a> {
 
     /// A table that nothing here reads needs no right or lake for being changed by a named scenario, whose statement is then passed
     /// over, or for a question in `FROM`, which has its own names. It leaves the scope, so that nothing can read it.
-    fn forget_idle_tables(&mut self, mentioned: &BTreeSet<String>, what_if: &WhatIf) {
-        let has_question = mentioned.iter().any(|name| Answer::is_question(name));
+    fn forget_idle_tables(&mut self, command: &Command, mentioned: &BTreeSet<String>, what_if: &WhatIf) {
+        // One in an axis or a target is asked without the statements.
+        let is_under_them =
+            |name: &String| !matches!(command, Command::Explore { select, .. } if !select.relations().contains(name));
+        let has_question = mentioned.iter().any(|name| Answer::is_question(name) && is_under_them(name));
         let has_lake = || self.scope.stored.values().any(|found| found.entry.external().is_some());
         let steps = || self.scenarios.iter().flat_map(|what_if| what_if.steps());
         if !(has_question || steps().any(|step| step.is_optional())) || (self.resolver.user.reads_all() && !has_lake())

@@ -213,15 +213,24 @@ pub(crate) async fn check_parameters(
     mentioned: &BTreeSet<String>,
     depth: usize,
 ) -> Result<()> {
-    if inner.is_empty() || !what_if.steps().iter().any(|step| step.needs_its_parameter()) {
-        return Ok(());
+    let of_calls = scope.answers.values().filter_map(|(_, call)| match call {
+        Answer::WhatIf { capture, what_if } | Answer::Sources { capture, what_if, .. } => {
+            Some((what_if, [capture.text.clone()].into()))
+        }
+        Answer::Statement(_) => None,
+    });
+    for (what_if, asked) in Vec::from_iter(of_calls.chain([(what_if, mentioned.clone())])) {
+        if !what_if.steps().iter().any(|step| step.needs_its_parameter()) {
+            continue;
+        }
+        let read = what_if.names_read(asked);
+        let mut known = declarations(scope, &read)?;
+        for question in inner.iter().filter(|it| Answer::is_question(&it.name) && read.contains(&it.name)) {
+            known.extend(question.reach(resolver, &[], depth).await?.declarations);
+        }
+        what_if.check_parameters(&Vec::from_iter(&known))?;
     }
-    let read = what_if.names_read(mentioned.clone());
-    let mut known = declarations(scope, &read)?;
-    for question in inner.iter().filter(|it| Answer::is_question(&it.name) && read.contains(&it.name)) {
-        known.extend(question.reach(resolver, &[], depth).await?.declarations);
-    }
-    what_if.check_parameters(&Vec::from_iter(&known))
+    Ok(())
 }
 
 /// Gives the scope the columns of the questions in a statement, which is at this point, and in its scenario.
@@ -253,6 +262,12 @@ pub(crate) async fn prepare(
     depth: usize,
 ) -> Result<()> {
     note_reaches(resolver, statement, scope, &inner, depth).await?;
+    if matches!(statement.command, Command::CreateView(_)) {
+        // Nothing asks those of its calls until the view is read.
+        for question in inner.iter().filter(|question| question.step.is_some()) {
+            question.describe(resolver, &question.around, &call.point, depth).await?;
+        }
+    }
     let inner = Arc::new(inner);
     scope.ask = Some(asker(call, loader, inner.clone(), depth));
     let in_from = Vec::from_iter(inner.iter().filter(|question| question.step.is_none()));

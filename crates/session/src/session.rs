@@ -42,6 +42,8 @@ pub struct Session {
     moment: Option<Moment>,
     /// Set while a cursor `WITH HOLD` is opened.
     pub is_opening_held_cursor: bool,
+    /// Set while a statement runs whose arguments were read in these time zones.
+    pub zones_of_arguments: exact::ZoneRules,
     /// Tells whether a statement has run since a portal was bound.
     statements_run: u64,
     named: Named,
@@ -89,6 +91,7 @@ impl Session {
             current_user: Arc::new(user),
             moment: None,
             is_opening_held_cursor: false,
+            zones_of_arguments: Default::default(),
             statements_run: 0,
             named: Named::default(),
             has_committed: false,
@@ -623,7 +626,7 @@ impl Session {
         Call {
             dates: language::Dates::default(),
             editions: Arc::default(),
-            zones_of_point: Default::default(),
+            zones_of_values: self.zones_of_arguments.clone(),
             captures_around: Arc::default(),
             kept: Arc::default(),
             dataflow: self.dataflow(),

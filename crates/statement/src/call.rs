@@ -38,8 +38,8 @@ pub struct Call {
     pub dates: Dates,
     /// Where a sweep or a search has got to.
     pub point: Arc<[Coordinate]>,
-    /// The time zones that went into its values.
-    pub zones_of_point: exact::ZoneRules,
+    /// The time zones that went into its values, and into the arguments.
+    pub zones_of_values: exact::ZoneRules,
     /// The capture whose scenario has this question, or those that a sweep asks, if this gives its points. Where it reads their
     /// tables, it reads them as they were captured.
     pub captures_around: Arc<[tables::Found]>,

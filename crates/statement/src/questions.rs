@@ -17,6 +17,9 @@ use tokio::sync::OnceCell;
 
 use crate::{Call, ResultShape, Scope};
 
+/// More is kept only for all points of an exploration, and only for one of the captures.
+const KEPT_BYTES_MAX: usize = 1 << 20;
+
 /// Where a question, or a call of `why_not` or `trace`, is read. The call that it is asked with has the point and the captures.
 pub struct Place {
     /// By which the scope knows its text.
@@ -45,7 +48,7 @@ pub struct Kept(Mutex<BTreeMap<Context, Arc<Once>>>);
 type Once = OnceCell<(Answered, ZoneRules)>;
 
 /// All that decides the rows of a statement's question.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Context {
     name: String,
     /// The earlier statements and then its own, each with its inputs spelled out, since `1.0` is not `1.00` here.
@@ -103,10 +106,19 @@ impl Scope {
             as_captured: place.earlier.steps().iter().filter(|step| step.is_as_captured).count(),
             captures: call.captures_around.iter().map(|found| found.entry.id).collect(),
         };
-        let rows = kept.0.lock().entry(context).or_default().clone();
+        let rows = kept.0.lock().entry(context.clone()).or_default().clone();
         let asking =
             || ZoneRules::consulted_during(ask(call.clone(), place)).map(|(rows, zones)| rows.map(|it| (it, zones)));
         let (rows, zones) = rows.get_or_try_init(asking).await?;
+        if matches!(&rows.rows, Input::Rows(held) if held.batches().iter().map(|it| it.size_bytes()).sum::<usize>() > KEPT_BYTES_MAX)
+        {
+            let mut all = kept.0.lock();
+            if std::ptr::eq(kept, &*call.kept)
+                || all.keys().any(|it| it.name == context.name && it.captures < context.captures)
+            {
+                all.remove(&context);
+            }
+        }
         ZoneRules::note(|rules| rules.with(zones));
         Ok(rows.clone())
     }

@@ -93,7 +93,7 @@ impl<'a> Database<'a> {
             let step = &*what_if.steps()[place];
             // It was chosen for the sake of another capture, which a later subquery reads.
             let is_anothers = match step.table() {
-                Some(table) => self.relation(&table.text).is_none() && self.is_for_a_later_capture(what_if, place),
+                Some(table) => !self.knows(&table.text) && self.is_for_a_later_capture(what_if, place),
                 None => !self.declaration().is_some_and(|own| step.is_known_to(own)),
             };
             if is_anothers {
@@ -131,6 +131,13 @@ impl<'a> Database<'a> {
             self.tell_changed_rows(&self.other_changes, counts).boxed().await;
         }
         Ok(())
+    }
+
+    /// Whether it has rows for the name, or a reason to refuse it.
+    fn knows(&self, name: &str) -> bool {
+        self.is_captured(name)
+            || self.tables.input(name).is_some()
+            || self.renamed.is_some_and(|it| it.refusals.contains_key(name))
     }
 
     fn is_for_a_later_capture(&self, what_if: &WhatIf, place: usize) -> bool {

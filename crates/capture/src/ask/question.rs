@@ -59,6 +59,10 @@ impl Asked<'_> {
     /// Notes how the capture is answered. Terms that were accepted under new rules for a time zone keep the old ones, and a rerun takes
     /// the new, so one statement cannot have both.
     pub fn note_edition(&self, is_rerun: bool) -> Result<()> {
+        ZoneRules::note(|rules| match is_rerun || !self.capture.has_old_rules(&self.capture.polynomials.content) {
+            true => rules.with(&self.capture.doubts.zones.in_our_edition()),
+            false => rules,
+        });
         let (entry, editions) = (&self.found.entry, &self.database.call.editions);
         if !self.capture.doubts.has_other_zones() || *editions.lock().entry(entry.id).or_insert(is_rerun) == is_rerun {
             return Ok(());
@@ -140,7 +144,7 @@ impl<'a> Asker<'a> {
                 if capture.doubts.has_other_zones() {
                     let (applied, zones) =
                         ZoneRules::consulted_during(database.apply(what_if, &places, self).boxed()).await;
-                    database.scenario.zones = applied.map(|()| zones.with(&self.call.zones_of_point))?;
+                    database.scenario.zones = applied.map(|()| zones.with(&self.call.zones_of_values))?;
                 } else {
                     database.apply(what_if, &places, self).await?;
                 }
@@ -164,7 +168,7 @@ impl<'a> Asker<'a> {
         let (found, own) = Capture::named(self.scope, capture)?;
         // A view may have lent it, but only for being read as it is.
         self.call.check_reads(self.scope, &[&capture.text]).await?;
-        what_if.check_parameters(&[&own.declaration])?;
+        super::check_parameters(self.scope, &[capture.text.clone()].into(), what_if)?;
         // Through `prepare`, so that statements which the capture ignores still raise their errors.
         let mut asked =
             self.prepare(&BTreeSet::from([capture.text.clone()]), &what_if.at(self.inputs)).await?.0.remove(0);
@@ -180,15 +184,16 @@ impl<'a> Asker<'a> {
 }
 
 /// The places of the statements that the tables take in, if these `names` are read. One that affects nothing that is asked
-/// still runs, for the sake of its errors.
+/// still runs, for the sake of its errors, unless a question among the names sees to that.
 fn statements_for_tables(
     scope: &Scope,
     names: &BTreeSet<String>,
     what_if: &WhatIf,
     for_captures: &BTreeSet<usize>,
 ) -> BTreeSet<usize> {
+    let has_question = names.iter().any(|name| Answer::is_question(name));
     needed_statements(scope, what_if, |index, step| {
-        let no_capture_uses_it = !super::may_be_passed_over(scope, names, step) && !for_captures.contains(&index);
+        let no_capture_uses_it = !has_question && !step.is_optional() && !for_captures.contains(&index);
         step.table().is_some_and(|table| names.contains(scope.name_now(&table.text)) || no_capture_uses_it)
     })
 }

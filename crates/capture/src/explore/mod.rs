@@ -55,9 +55,9 @@ pub async fn answer(
         Arc::make_mut(&mut scope).steady = Some(Arc::new(Steady { places, ..Steady::default() }));
     }
     let scope = &scope;
-    let zones_of_point = how.axes().iter().fold(call.zones_of_point.clone(), |zones, axis| zones.with(&axis.zones));
+    let zones_of_values = how.axes().iter().fold(call.zones_of_values.clone(), |zones, axis| zones.with(&axis.zones));
     let subject = Subject {
-        call: Call { zones_of_point, ..call.clone() },
+        call: Call { zones_of_values, ..call.clone() },
         scope: scope.clone(),
         what_if,
         select: select.clone(),

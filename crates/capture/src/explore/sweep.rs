@@ -19,7 +19,7 @@ pub(super) async fn answer(mut subject: Subject, axes: &[Axis], fields: &[Field]
     let baseline = subject.at_baseline(axes.iter().filter_map(|axis| Some(axis.query()?.0)).collect()).await?;
     let (axes, zones) = ZoneRules::consulted_during(with_values(&baseline, axes)).await;
     let axes = axes?;
-    subject.call.zones_of_point = zones.with(&subject.call.zones_of_point);
+    subject.call.zones_of_values = zones.with(&subject.call.zones_of_values);
     let count = count_points(&axes)?;
     for Ticks { name, .. } in axes.iter().filter(|ticks| ticks.mixes_integers_and_fractions()) {
         subject.call.notice(format!(

@@ -90,6 +90,13 @@ impl ZoneRules {
         ZoneRules { all: self.all.map(|_| 0), ..self }
     }
 
+    /// The same zones as this process has them.
+    pub fn in_our_edition(&self) -> ZoneRules {
+        let mut rules = ZoneRules { all: self.all.map(|_| ours().fingerprint()), ..ZoneRules::default() };
+        self.zones.keys().filter_map(|name| ours().zone(name)).for_each(|zone| rules.add(zone));
+        rules
+    }
+
     fn add(&mut self, zone: &Zone) {
         self.zones.insert(zone.name.clone(), zone.fingerprint());
     }

@@ -10,7 +10,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use exact::{Code, Error, Type};
+use exact::{Code, Error, Type, ZoneRules};
 use language::{Argument, Command, CursorCommand, Field, Statement};
 use pgwire::messages::data::NoData;
 use pgwire::messages::extendedquery::{
@@ -57,6 +57,8 @@ pub struct PreparedStatements {
 pub struct Portal {
     prepared: Arc<Prepared>,
     arguments: Vec<Argument>,
+    /// The time zones that those were read in.
+    zones: ZoneRules,
     pub(super) formats: Formats,
     /// What an earlier `Describe` has left for `Execute` to send.
     preface: Preface,
@@ -114,7 +116,17 @@ impl Portal {
         });
         let (opened_at, _kept) = (session.clock(), session.memory().keep(name.len())?);
         let (preface, state) = (Preface::Nothing, State::Spent);
-        Ok(Portal { prepared, arguments: vec![], formats, preface, state, is_held, opened_at, _kept })
+        Ok(Portal {
+            prepared,
+            arguments: vec![],
+            zones: ZoneRules::default(),
+            formats,
+            preface,
+            state,
+            is_held,
+            opened_at,
+            _kept,
+        })
     }
 }
 
@@ -280,9 +292,13 @@ impl Connection {
         }
         let sent_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let order = self.conversation.session.date_order();
-        let (arguments, values_bytes) = match sent_bytes <= PARAMETERS_BYTES_SMALL {
-            true => arguments(&parameters, order)?,
-            false => self.socket.attend(self.conversation.govern(async { arguments(&parameters, order) })).await??,
+        let read = || {
+            let (read, zones) = ZoneRules::consulted_by(|| arguments(&parameters, order));
+            read.map(|read| (read, zones))
+        };
+        let ((arguments, values_bytes), zones) = match sent_bytes <= PARAMETERS_BYTES_SMALL {
+            true => read()?,
+            false => self.socket.attend(self.conversation.govern(async { read() })).await??,
         };
         let formats_bytes = size_of_val(&bind.result_column_format_codes[..]);
         let bytes = name.len() + values_bytes + given * size_of::<Argument>() + formats_bytes;
@@ -298,7 +314,17 @@ impl Connection {
         let opened_at = self.conversation.session.clock();
         self.portals.insert(
             name,
-            Portal { prepared, arguments, formats, preface: Preface::Nothing, state, is_held: false, opened_at, _kept },
+            Portal {
+                prepared,
+                arguments,
+                zones,
+                formats,
+                preface: Preface::Nothing,
+                state,
+                is_held: false,
+                opened_at,
+                _kept,
+            },
         );
         self.socket.send(BindComplete::new());
         Ok(())
@@ -364,7 +390,9 @@ impl Connection {
         let running = match std::mem::replace(&mut portal.state, State::Done) {
             State::Bound(moment) => {
                 self.conversation.session.look_from(moment);
+                self.conversation.session.zones_of_arguments = portal.zones.clone();
                 let opened = self.open(&mut portal).await;
+                self.conversation.session.zones_of_arguments = ZoneRules::default();
                 self.conversation.session.look_from(None);
                 let running = opened?;
                 if running.is_none() && !portal.prepared.is_empty {

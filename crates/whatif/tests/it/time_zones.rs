@@ -175,6 +175,29 @@ fn a_whole_definition_and_a_whole_statement_go_by_one_edition() -> Result<()> {
 }
 
 #[test]
+fn accepted_terms_answer_just_the_scenarios_that_take_no_new_rules() -> Result<()> {
+    const NIGHT: &str = "FROM calls WHERE extract(hour FROM at AT TIME ZONE 'Europe/Paris') < 6";
+    let (mut service, edition) = (with_calls(1)?, later_edition()?);
+    let mut client = connect(&service, 0);
+    client.execute(&format!(
+        "CREATE CAPTURE nights AS SELECT sum(id) {NIGHT} ALLOW (UPDATE calls SET id; INSERT INTO calls)"
+    ))?;
+    client.execute(&format!("CREATE CAPTURE early AS SELECT id {NIGHT}"))?;
+    let ask = |condition| format!("WHAT IF (UPDATE calls SET id = 0 WHERE {condition}) TABLE nights");
+    let before = scalar(&mut client, &ask("id < 9"));
+    service.restart_with_flags(0, &["--time-zones", edition.path().to_str().unwrap()])?;
+    let mut client = connect(&service, 0);
+    client.execute("ALTER CAPTURE nights ACCEPT; REFRESH CAPTURE early; SET undeclared = 'refuse'")?;
+    assert_eq!(scalar(&mut client, &ask("id < 9")), before);
+    assert!(client.run(&ask("id IN (TABLE early)"))?.is_err_and(|failure| failure.code == "WI001"));
+    for (zone, is_declared) in [("+01", true), ("Europe/Paris", false), ("UTC", true)] {
+        let outcome = client.run_bound(&ask("at < $1::timestamptz"), &[Some(format!("2026-01-11 04:00 {zone}"))])?;
+        assert_eq!(outcome.is_ok(), is_declared, "{zone}");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_abbreviation_means_what_it_does_in_postgresql() -> Result<()> {
     let (service, oracle) = (Service::start(WHATIF, 1)?, oracle::Oracle::start()?);
     let mut servers = [service.connect(0)?, Connection::to_oracle(&oracle)?];
