@@ -1,6 +1,6 @@
 # A capture can fail on a row that a `WITH` query has left out, if another such query uses it
 
-State: open
+State: mended
 Class: refused
 Found by: not recorded
 
@@ -8,9 +8,9 @@ Found by: not recorded
 
 **Cause.** That of `materialized_query_inside_another_is_no_fence`.
 
-**Fix.** That fix is applied to a capture only if `MATERIALIZED` is written, which is the way round. Any arithmetic in a condition can fail, so common captures that work today would get the fence too.
-Written by hand under `seconds * 2 > 60`, it took a capture of 100,000 calls from 31 terms to 100,021. The outcome without it is an error, and never other rows.
+**Fix.** A capture that fails on some row is bound again with all the fences of a plain query, and made again if that is another plan.
+Others keep their plans, since a fence is dear: under `seconds * 2 > 60` it took a capture of 100,000 calls from 31 terms to 100,021.
 
-**Test.** `bugs/open/refused/captured_query_used_twice_lacks_a_fence.py`.
+**Test.** `golden/capture_that_needs_a_fence.slt`.
 
-**Cost.** None.
+**Cost.** Such a capture is tried twice, and each refresh starts afresh. `sources()` and `trace()` bind it without the fence, and can still fail. So can a scenario that brings the first such row. `MATERIALIZED` ends all that.

@@ -89,7 +89,11 @@ fn bind(call: &Call, scope: &Scope, create: &CreateCapture, at: &Value) -> Resul
         return Err(Error::unsupported(format_args!("capturing a query over \"{name}\""))
             .with_hint("A capture reads only tables. To build on another, ask both in one SELECT."));
     }
-    call.binder(scope).at_time(at.digits().expect("it is a timestamp") as i64).capture(create)
+    binder_at(call, scope, at).capture(create)
+}
+
+fn binder_at<'a>(call: &'a Call, scope: &'a Scope, at: &Value) -> language::Binder<'a> {
+    call.binder(scope).at_time(at.digits().expect("it is a timestamp") as i64)
 }
 
 /// If the query fails, perhaps in a subquery that no row asks for, it gets gates and is tried again. The result fits
@@ -180,7 +184,18 @@ async fn build(bound: Bound, write: &cluster::Write) -> Result<(Publication, Int
     });
     let (capture, stored) = match followed {
         Some(Ok(Followed { capture, stored, .. })) => (capture, stored),
-        _ => afresh(call, scope, write, &create, definition, zones).await?,
+        _ => {
+            let plan = definition.query.plan.clone();
+            match afresh(call, scope, write, &create, definition, zones.clone()).await {
+                // It may be that of a row which a `WITH` query leaves out.
+                Err(error) if error.code.may_depend_on_rows() => {
+                    let fenced = binder_at(call, scope, &origin.captured_at).with_all_fences().capture(&create);
+                    let fenced = fenced.ok().filter(|fenced| fenced.query.plan != plan).ok_or(error)?;
+                    Box::pin(afresh(call, scope, write, &create, fenced, zones)).await?
+                }
+                made => made?,
+            }
+        }
     };
     let (relations, staged): (Vec<_>, Vec<_>) =
         stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();

@@ -242,6 +242,12 @@ impl<'a> Binder<'a> {
         another.with_dates(self.typing.dates)
     }
 
+    /// Gives a capture all the fences that a plain query gets, though it folds no terms through them.
+    pub fn with_all_fences(mut self) -> Binder<'a> {
+        self.builder.fences_all_copies = true;
+        self
+    }
+
     /// From now on, each `$name` stands for its value at this point.
     pub fn move_to(&mut self, point: Vec<Coordinate>) {
         self.typing.describing |= point.iter().any(|input| input.reading == crate::Reading::Pending);

@@ -63,6 +63,8 @@ pub struct PlanBuilder {
     sorted_sources: BTreeSet<Source>,
     /// Whether the plan is for tracing lineage: see [`PlanBuilder::feeding_nothing`].
     pub is_for_tracing: bool,
+    /// See [`crate::Binder::with_all_fences`].
+    pub fences_all_copies: bool,
     /// Whether a subquery's copies of its outer rows get a [`mark`].
     pub marks_outer_rows: bool,
     /// Counts against [`MAX_COPIED_PARTS`].
@@ -180,9 +182,10 @@ impl PlanBuilder {
         let plan = self.without_unused_orders(plan).rewrite(&mut simplify_operator)?;
         pull_up::estimate_constants(&plan, &self.pullable)?;
         let mut plan = pull_up::behind_guards(plan, &self.pullable)?;
-        // A capture folds no terms through a fence, so its copies get one only if `MATERIALIZED` is written.
+        // A capture folds no terms through a fence, so its copies get one only if `MATERIALIZED` is written, or it has failed without.
         let copies = self.marks.iter().filter_map(|(copy, first)| Some((*copy, *self.fences.get(first)?)));
-        self.fences.extend(Vec::from_iter(copies.filter(|(_, is_said)| *is_said || !is_captured)));
+        self.fences
+            .extend(Vec::from_iter(copies.filter(|(_, is_said)| *is_said || !is_captured || self.fences_all_copies)));
         fence::put_up(&mut plan, &self.fences.keys().copied().collect());
         self.repeatable(plan)
     }
