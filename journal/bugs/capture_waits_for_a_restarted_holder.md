@@ -8,10 +8,10 @@ Found by: a second reader of changed checks
 
 **Cause.** It is the price of [an earlier fix](capture_counts_an_unread_copy.md): a holder that has restarted reads each pinned file before it vouches for it.
 
-**Fix.** None yet. Past a bound, the commit could have another node take a copy.
+**Fix.** None was tried. Past a bound, the commit could have another node take a copy. But that reads the same bytes and writes them too, so it gains only beside a disk that reads slowly, and nothing once all nodes have restarted.
 
-**Way round.** Set `statement_timeout`.
+**Way round.** Set `statement_timeout`, which [now stops the wait](capture_cannot_be_stopped_while_a_holder_reads.md).
 
-**Test.** None. It needs a holder with gigabytes to read, or a disk that reads slowly.
+**Test.** `bugs/open/faults/capture_waits_for_a_restarted_holder.py`, which slows the holder's reads.
 
 **Cost.** None.

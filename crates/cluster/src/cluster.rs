@@ -28,6 +28,7 @@ use crate::machine::Machine;
 use crate::node::Node;
 use crate::placement::{losses_survived, voters_for_a_change};
 use crate::replication::given_up;
+use crate::replication::tree::vouch::Claim;
 use crate::transport::grpc;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
@@ -549,6 +550,13 @@ impl Cluster {
     /// Whether a named manifest reaches a file or a list of which no node has an intact copy. A silent node may have one.
     pub async fn has_lost_a_file(&self, manifest: &Snapshot) -> bool {
         self.timed(self.node.trees.has_lost_a_file(manifest)).await
+    }
+
+    /// Returns once the holders of a manifest's files have read them, which after a restart takes long. A commit that pins or
+    /// borrows them would wait for that too, but when it can no longer be given up.
+    pub async fn await_holders(&self, manifest: &Snapshot) {
+        let view = self.node.catalog.view().without_names();
+        self.timed(Box::pin(self.node.trees.unvouched(&view, Claim::all_of(manifest).collect()))).await;
     }
 
     /// The totals of each shard in which a tree has anything.

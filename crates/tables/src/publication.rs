@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 use cluster::{Change, Cluster, Decision, Names, Staged, Write, WriteId};
 use exact::{Error, Result};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::definitions::check_room;
 use crate::dependencies::room_for;
@@ -106,6 +106,9 @@ pub async fn publish(
             return Err(error);
         }
     };
+    let borrowed = all.iter().flat_map(|each| each.tables.iter().chain(&each.source)).flat_map(|it| &it.snapshot);
+    let reading = Vec::from_iter(borrowed.map(|manifest| cluster.await_holders(manifest)));
+    join_all(reading).await;
     let staged = all.iter_mut().flat_map(|each| std::mem::take(&mut each.staged)).collect();
     let mut at_stake = vec![];
     for each in &all {

@@ -132,3 +132,13 @@ fn any_number_of_unread_results_stay_within_the_limit() {
     let resident_kib = service.process_status(0, "VmHWM").unwrap() - service.process_status(0, "RssFile").unwrap();
     assert!(resident_kib >> 10 < 256 * 4 / 3, "{} MiB", resident_kib >> 10);
 }
+
+#[test]
+fn a_capture_can_be_stopped_while_a_holder_reads_the_files_that_it_is_to_pin() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    connect(&service, 0).execute("CREATE TABLE t AS SELECT 1 AS n; CREATE CAPTURE c AS SELECT sum(n) FROM t").unwrap();
+    service.restart_with(0, &[("FAILPOINTS", "holder::vouch=return")]).unwrap();
+    let mut client = service.connect(0).unwrap();
+    client.execute("SET statement_timeout = '500ms'").unwrap();
+    assert_eq!(client.run("CREATE CAPTURE signed CLONE c").unwrap().unwrap_err().code, "57014");
+}

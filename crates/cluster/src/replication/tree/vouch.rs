@@ -147,6 +147,9 @@ impl Trees {
 
     /// Whether this disk has each.
     pub async fn vouch(&self, claims: Vec<Claim>) -> Vec<bool> {
+        if fail::eval("holder::vouch", |_| ()).is_some() {
+            return std::future::pending().await;
+        }
         let mut kept = Vec::with_capacity(claims.len());
         for claim in claims {
             kept.push(UNREACHABLE_TIMEOUT.scope(Duration::ZERO, self.keeps_all(claim)).await == Ok(true));

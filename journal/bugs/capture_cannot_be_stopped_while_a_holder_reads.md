@@ -1,0 +1,15 @@
+# Nothing stops a capture or clone that waits for a restarted holder
+
+State: mended
+Class: faults
+Found by: the script of [that wait](capture_waits_for_a_restarted_holder.md)
+
+**How it showed.** Under a `statement_timeout` of 15 s, a clone took 390 s.
+
+**Cause.** A commit asks the holders once it has decided what to write, and by then it can no longer be given up.
+
+**Fix.** It first asks them about its tables and its source before it decides. A holder that restarts between the two is still waited for, and so is one that has only the old terms of a capture which is no source.
+
+**Test.** `waiting::a_capture_can_be_stopped_while_a_holder_reads_the_files_that_it_is_to_pin`.
+
+**Cost.** One more round of requests to the holders for each commit of a capture.
