@@ -162,6 +162,7 @@ A tester (a model) who wrote none of them found the first six stricter. Another 
 | The same, its counters | Each process is counted once, from the end of the set-up. |
 | The portable unpacker | It is compared on all 32 bits. |
 | `promises/planted/run` | Each complaint must be absent from a run without its bug. The patterns are as wide as before. |
+| `bugs/open/faults/shuffle_takes_ten_seconds_to_notice_a_fault.py` | It cuts a link where it paused a node, since that case is mended. The bound is the same. |
 | `it/fuzz.rs` | Ways are excused by name, and a fixed seed must take "Bracketed" and "the day of". None of 1,290 cases took "the hour of". "Did without" depends on a race. |
 
 `promises/planted/run` was stopped after ten of its eighteen bugs, on a busy machine and a build with little optimisation. Each drew its complaint: `skipped-sync`, `two-copies`,

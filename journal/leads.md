@@ -16,7 +16,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 - One lost piece voids a level that lies beside its shards, and the scans that follow starve its remaking. That may be why [scans back up](bugs/scans_back_up_during_repair.md). A trial showed it only at times, and its control has failed.
 - A capture of a `CUBE` of 12 keys with `WHY NOT` leaves its node busy long after it has returned. Five such captures, of 10 and 300 rows, did not.
-- Above 48 nodes, loads may be refused when a whole zone's disks fill.
 - Writes stalled for 31 and 45 s when a loss of packets moved to another zone.
 
 ## Could be refused
@@ -26,3 +25,4 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - A view with a list of names over `answer('TABLE l')`, once a column of `l` is renamed. Version 0.4 answered.
 - `DROP COLUMN … CASCADE`, if a view has the column in `RANGE 1 PRECEDING` or `substring(g FROM x FOR 2)`.
 - After the upgrade from 0.4, a sound view with a list of names over a `COMPARE` of a `DISTINCT` capture.
+- A `REVOKE` or `DROP` of a restored table: `RESTORE` does not check the bounds on definitions and on a table's captures, which the new cluster's catalog may have lower.

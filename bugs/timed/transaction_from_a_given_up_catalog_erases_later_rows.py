@@ -11,7 +11,8 @@ the catalog to lose. `Merge::merge_table` (crates/tables/src/commit.rs) and `Ent
 ancestor of today's, and so find that the others have appended nothing.
 Control: the same statements on a second table, in a transaction that begins after the recovery. Needs nft.
 """
-import subprocess, time
+import subprocess
+import time
 import lab
 
 
@@ -21,7 +22,7 @@ class Nodes(lab.Cluster):
 
 
 def cut(some, others):
-    ports = lambda i: "{0}-{1}".format(port := int(c.peer(i).split(":")[1]), port + 2)
+    ports = lambda i: "{}-{}".format(port := int(c.peer(i).split(":")[1]), port + 2)
     pairs = [pair for a in some for b in others for pair in ((a, b), (b, a))]
     rules = "".join(f"meta skgid {4000 + i} tcp dport {ports(j)} reject with tcp reset; " for i, j in pairs)
     chain = f"chain leaving {{ type filter hook output priority 0; {rules} }}"

@@ -1,12 +1,13 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 916 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 918 are mended, and 51 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
+| [Giving a side up can leave a table from before the cut unreadable](giving_a_side_up_loses_files_that_it_had_replaced.md) | lost |
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
@@ -656,6 +657,7 @@ Each has a page: how it showed, its cause, its fix and its test. 916 are mended,
 | [A number that was set to NULL survives `PURGE` as a bound in the manifest](purge_keeps_nulled_number_as_bound.md) | `PURGE` reads those columns once. |
 | [An erased number stayed in the bounds of other files through every `PURGE`](purge_keeps_the_erased_number_in_other_files_bounds.md) | The first `PURGE` of an older table reads all its columns but the texts. Later ones read none, where they used to read each that had a NULL. |
 | [An erased value stays in the catalog, in a failed capture's reason](purge_leaves_value_in_failed_capture.md) | The stored reason says less. |
+| [A purge passes over a capture that was being made during a restore](purge_misses_a_capture_made_across_a_restore.md) |  |
 | [The files of a temporary table that was rolled back outlived a `PURGE`](purge_misses_a_rolled_back_temporary_copy.md) |  |
 | [After a catalog was restored from a backup, `PURGE` left the erased rows on the disks](purge_misses_files_after_a_restore.md) | A new key, `renounced`, which older versions pass over. A node with such files reads the catalog once more in each pass of repair. |
 | [Rows that were rolled back outlive a `PURGE` if they were written with a temporary table that remains](purge_misses_rolled_back_rows_beside_a_temporary_table.md) | The copying, for at most a fifth of a session's time, and the room for a second copy meanwhile. A session that never pauses, or keeps a cursor on a temporary table, is not swept. |
@@ -699,6 +701,7 @@ Each has a page: how it showed, its cause, its fix and its test. 916 are mended,
 | [One bad inode in a voter's folder leaves four voters for good, and each write takes ten seconds](bad_inode_of_a_voters_log_folder_slows_every_write.md) |  |
 | [A bad sector in a voter's log leaves five nodes with four voters for good](bad_sector_in_a_voters_log_is_never_mended.md) | Such a log keeps the room that was allocated for it. |
 | [A bad sector in `voter/membership` keeps a node from starting](bad_sector_in_the_membership_keeps_a_node_from_starting.md) |  |
+| [Nothing stops a capture or clone that waits for a restarted holder](capture_cannot_be_stopped_while_a_holder_reads.md) | One more round of requests to the holders for each commit of a capture. |
 | [Queries on pg_catalog and statements on users ignore the session's `unreachable_timeout`](catalog_query_ignores_unreachable_timeout.md) | A query that first waits for its turn and then computes without a break can take up to 40 s in all. |
 | [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead](clock_jump_stops_a_schedule.md) | Until it is refreshed, such a capture's `behind` is that distance. |
 | [A node that was cloned from another's disk votes as that one](cloned_disk_votes_as_its_original.md) |  |

@@ -10,6 +10,6 @@ Found by: a tester (a model) of the promises
 
 **Fix.** A schedule gives way to no write of an ailing node. Should that wake up, the second of the two commits fails. To fail all its writes would have cost a long capture for a short stall.
 
-**Test.** `bugs/timed/stalled_disk_stops_its_nodes_schedules.py`. No quick test shows it, since a node takes 40 s to be found ailing.
+**Test.** `a_write_that_is_stuck_on_a_stalled_disk_is_pending_but_not_worth_waiting_for` in `simulation/pending.rs`. `bugs/timed/stalled_disk_stops_its_nodes_schedules.py` has the schedules too.
 
 **Cost.** A statement that writes to a scheduled capture through an ailing node may have to start again.

@@ -10,7 +10,7 @@ use crate::node::Node;
 use crate::overlaps::{client, outcome, overlapped};
 
 const NOTHING: &str = "SELECT 1";
-const NODES: usize = 16;
+const NODES: usize = 24;
 const SET_UP: &str = "
     BEGIN; DROP SCHEMA IF EXISTS s, r CASCADE; CREATE SCHEMA s; CREATE SCHEMA r;
     CREATE TABLE s.t (a integer, b integer DEFAULT 7) DISTRIBUTED REPLICATED; INSERT INTO s.t VALUES (1, 10), (2, 20);
