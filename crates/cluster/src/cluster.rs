@@ -28,7 +28,6 @@ use crate::machine::Machine;
 use crate::node::Node;
 use crate::placement::{losses_survived, voters_for_a_change};
 use crate::replication::given_up;
-use crate::replication::tree::vouch::Claim;
 use crate::transport::grpc;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
@@ -152,6 +151,15 @@ impl Cluster {
         let mut replies = self.node.peers.broadcast(&view, requests, BROADCAST_PING_TIMEOUT).await;
         let answer = |reply| if let Reply::Answer(answer) = reply { Some(answer) } else { None };
         view.map.up().map(|node| (view.map.address(node).into(), replies.remove(&node).and_then(answer))).collect()
+    }
+
+    /// A broadcast that has others wait for this node, and so is not made once that has stepped aside. Tells whether it was.
+    pub async fn ask_to_wait(&self, topic: &str, question: Bytes) -> bool {
+        let may_ask = !self.has_stepped_aside();
+        if may_ask {
+            self.broadcast(topic, question).await;
+        }
+        may_ask
     }
 
     /// Starts to answer [`Cluster::call_bulk`], on the network's threads. No answer is silence. Only the first call counts.
@@ -555,8 +563,7 @@ impl Cluster {
     /// Returns once the holders of a manifest's files have read them, which after a restart takes long. A commit that pins or
     /// borrows them would wait for that too, but when it can no longer be given up.
     pub async fn await_holders(&self, manifest: &Snapshot) {
-        let view = self.node.catalog.view().without_names();
-        self.timed(Box::pin(self.node.trees.unvouched(&view, Claim::all_of(manifest).collect()))).await;
+        self.timed(Box::pin(self.node.trees.await_holders(manifest))).await;
     }
 
     /// The totals of each shard in which a tree has anything.

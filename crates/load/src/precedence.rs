@@ -122,7 +122,7 @@ impl Precedence {
     }
 
     async fn announce(&self) {
-        self.loader.dataflow.cluster.broadcast(TOPIC, encode(&self.claim)).await;
+        self.loader.dataflow.cluster.ask_to_wait(TOPIC, encode(&self.claim)).await;
     }
 }
 

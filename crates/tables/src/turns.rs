@@ -98,11 +98,12 @@ impl Turn {
         let mut attempts = self.attempts.lock().await;
         if let Some(last) = attempts.attempted_at.filter(|_| self.may_reserve) {
             attempts.losses += 1;
-            if attempts.losses >= LOSSES_BEFORE_RESERVING && !self.cluster.has_stepped_aside() {
-                attempts.reserved_by = Some(write);
+            if attempts.losses >= LOSSES_BEFORE_RESERVING {
                 let names = names.iter().map(|name| (*name).to_owned()).collect();
                 let lasts = (2 * last.elapsed()).clamp(RESERVED_FOR_MIN, RESERVED_FOR_MAX);
-                self.cluster.broadcast(TOPIC, encode(&Reservation { write, names, lasts })).await;
+                if self.cluster.ask_to_wait(TOPIC, encode(&Reservation { write, names, lasts })).await {
+                    attempts.reserved_by = Some(write);
+                }
             }
         }
         let has_waited = self.reservations.wait(write, names).await;

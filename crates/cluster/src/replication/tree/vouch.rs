@@ -68,10 +68,11 @@ impl Trees {
         mut claims: BTreeSet<Claim>,
         are_enough: &(dyn Fn(Shard, &[NodeId]) -> bool + Sync),
     ) -> Unvouched {
+        let is_up = |node: NodeId| view.map.members[&node].is_up();
         let mut unvouched = Unvouched::default();
         while !claims.is_empty() {
             let mut opening = Vec::new();
-            for (claim, vouchers) in self.vouchers(view, std::mem::take(&mut claims)).await {
+            for (claim, vouchers) in self.vouchers(view, std::mem::take(&mut claims), &is_up).await {
                 if claim.is_of_an_index() {
                     claims.insert(Claim::File(claim.segment()));
                 } else if are_enough(claim.segment().home(view.map.shard_count()), &vouchers) {
@@ -90,6 +91,16 @@ impl Trees {
             }
         }
         unvouched
+    }
+
+    /// See [`crate::Cluster::await_holders`]. A silent one is not waited for twice.
+    pub async fn await_holders(&self, manifest: &Snapshot) {
+        let view = self.catalog.view().without_names();
+        let mut claims = BTreeSet::from_iter(Claim::all_of(manifest));
+        for tree in manifest.trees() {
+            claims.extend(self.beneath(Claim::List(tree.0)).await.unwrap_or_default());
+        }
+        self.vouchers(&view, claims, &|node| self.peers.suspicion(&view.map, node) == 0).await;
     }
 
     /// See [`crate::Cluster::check_lists`].
@@ -128,10 +139,15 @@ impl Trees {
         })
     }
 
-    async fn vouchers(&self, view: &View, claims: BTreeSet<Claim>) -> BTreeMap<Claim, Vec<NodeId>> {
+    async fn vouchers(
+        &self,
+        view: &View,
+        claims: BTreeSet<Claim>,
+        is_asked: &(dyn Fn(NodeId) -> bool + Sync),
+    ) -> BTreeMap<Claim, Vec<NodeId>> {
         let mut asked = BTreeMap::<NodeId, Vec<Claim>>::new();
         for &claim in claims.iter().filter(|claim| !claim.is_of_an_index()) {
-            let holders = view.map.holders_of(&claim.segment()).iter().filter(|node| view.map.members[node].is_up());
+            let holders = view.map.holders_of(&claim.segment()).iter().filter(|node| is_asked(**node));
             holders.for_each(|&holder| asked.entry(holder).or_default().push(claim));
         }
         let mut vouchers = BTreeMap::from_iter(claims.into_iter().map(|claim| (claim, Vec::new())));
