@@ -10,7 +10,10 @@ Cause: `finish` (crates/migrate/src/lib.rs) leaves the migration to the controll
 started and before it can migrate. The controller's rounds need no disk, so it keeps the role.
 Control: the same, but another voter stays stalled. The others then serve. EARLIER is 0.4's program.
 """
-import os, re, subprocess, time
+import os
+import re
+import subprocess
+import time
 import lab
 
 
