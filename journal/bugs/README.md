@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 919 are mended, and 51 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 920 are mended, and 53 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -39,6 +39,8 @@ Each has a page: how it showed, its cause, its fix and its test. 919 are mended,
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
+| [A condition on a computed key enters a `MATERIALIZED` query, and fails below its join](condition_on_a_numeric_key_enters_a_materialized_query.md) | refused |
+| [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
 | [A `MERGE` of 600,000 short rows gets `53200` on 512 MiB](large_merge_is_refused_for_memory.md) | refused |
 | [A large `LIMIT` over a `UNION ALL` runs out of memory](limit_over_a_large_union_runs_out_of_memory.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
@@ -221,6 +223,7 @@ Each has a page: how it showed, its cause, its fix and its test. 919 are mended,
 | [A cursor sees writes that came after it was opened, and gives rows that were rolled back](cursor_reads_the_wrong_moment.md) |  |
 | [A bit that flipped in a spilled file reached the answer](damage_to_a_spill_reaches_the_answer.md) | A copy and a CRC of all that is spilled, and eight bytes for each write. |
 | [Under `DateStyle` DMY, some casts beside a view or a scenario read the month first](day_first_cast_beside_a_view_reads_the_month_first.md) |  |
+| [Under `DateStyle` DMY, odd spellings of a date beside a capture or a view had the month first](day_first_date_inside_what_if_has_the_month_first.md) |  |
 | [01/04/2026 was always loaded as 4 January](day_first_dates_cannot_be_declared.md) |  |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A decimal comma passed for the delimiter, and floats had none](decimal_comma_is_misread.md) |  |
@@ -304,7 +307,7 @@ Each has a page: how it showed, its cause, its fix and its test. 919 are mended,
 | [A name of over 63 bytes was not truncated](long_names_are_not_truncated.md) | A statement that has a long name goes through the list of all relations. A name inside a bound parameter of `what_if` is not truncated, and has to be written as it is stored. |
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
-| [A `varchar` that `USING` merges was listed as `text`, and two untyped operands were refused](merged_varchar_is_listed_as_text.md) |  |
+| [A `varchar` that `USING` merges was listed as `text`, and some untyped operands were refused](merged_varchar_is_listed_as_text.md) |  |
 | [With two of three nodes dead, `/metrics` goes on saying that all is whole](metrics_say_whole_with_most_nodes_dead.md) |  |
 | [After the migration, a scenario changed a table that had swapped names with its own](migrated_scenario_changes_another_table.md) | While the old table is kept, to ask the reloaded one itself takes `REFRESH SCENARIO`, as after any later reload. |
 | [After the migration, a view or a scenario took two swapped columns for each other](migrated_view_shows_swapped_columns.md) | Such a text is also refused where 0.2.3 answered by the name. |

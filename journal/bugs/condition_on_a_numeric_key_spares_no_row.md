@@ -8,7 +8,7 @@ Found by: a developer
 
 **Cause.** Equal values of such a key have several spellings. The key is their canonical form, and what the group shows is an aggregate, which no condition passes.
 
-**Fix.** A condition that only compares the value that is shown is made to read the key (`on_keys` in `algebra/src/optimize/conditions.rs`). Plans over terms stay as they were.
+**Fix.** A condition that only compares the value that is shown is made to read the key (`on_keys` in `algebra/src/optimize/conditions.rs`). Plans over terms stay as they were, and so do [keys that are computed](having_on_a_numeric_key_fails_on_rows_that_where_drops.md).
 
 **Test.** `golden/keys_with_several_spellings.slt`.
 

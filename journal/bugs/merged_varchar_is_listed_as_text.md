@@ -1,11 +1,11 @@
-# A `varchar` that `USING` merges was listed as `text`, and two untyped operands were refused
+# A `varchar` that `USING` merges was listed as `text`, and some untyped operands were refused
 
 State: mended
 Class: wrong
 Found by: the test of random descriptions
 
 **How it showed.** A view or a new table of `a JOIN b USING (code)` had a `text` there if the two sides were declared differently. In PostgreSQL it is a `varchar` if the left side is one.
-`SELECT + $1` got `42883`, where PostgreSQL takes a `double precision`. So did `stddev($1)`.
+`SELECT + $1` got `42883`, where PostgreSQL takes a `double precision`. So did `stddev($1)`, and `percentile_cont` ordered by `$1`.
 
 **Cause.** The merged column was known only to be one or the other. An untyped operand was read as text or as a boolean.
 

@@ -12,6 +12,7 @@ Found by: a developer
 | `1 / (current_date - current_date)` in an `IN` that has a subquery for its value or a member, or in an aggregate that nothing reads | Answered, where PostgreSQL gives `22012`. | Since [it fails only for a row](current_date_fails_without_rows.md), it is dropped where its value is not needed. That fix stays: without it, sound statements fail. |
 | `EXISTS (SELECT EXISTS (SELECT sum(1 / 0) …))` | `22012`, where PostgreSQL answers. | The outer select list is searched for [such a constant](unused_with_fails_in_exists.md) though it has no aggregate of its own. |
 | `SELECT n FROM (SELECT n, (SELECT 1 / 0) FROM v) q` | `22012`, where PostgreSQL answers. | An unread column's [constant is dropped](unneeded_aggregate_fails_on_a_constant.md) only if it is the column's own, and not its subquery's. |
+| `SELECT 'a'::varchar COLLATE "C"` | The column is `?column?`, and `varchar` in PostgreSQL. Seed 103158 of `descriptions.rs` meets it. | `COLLATE` hides a cast's name. Stored views would need a migration. |
 | Narrowing a column whose default is then too long | `22001` at once. PostgreSQL fails only an insert that uses the default. | A default is stored as a value of its column's type. Drop or change it first. |
 | `pg_get_viewdef` | Gives the text as it was written, with the old name of a renamed column. | PostgreSQL prints it from a tree. |
 | `CREATE TABLE` under `search_path = pg_catalog, public` | Made in `public`, though `current_schema()` is `pg_catalog`. PostgreSQL gives `42501`. | The path leaves out the schemas in which nothing can be made. |

@@ -28,9 +28,7 @@ pub(crate) fn dates(resolver: &Resolver, written: &Statement, resolved: &Resolve
         return Ok(Dates { has_day_first: true, refuses_casts: true });
     }
     let texts = || resolver.arguments.iter().filter_map(text_of);
-    if let Some(date) =
-        ordered_date_in_statement(&written.text).or_else(|| texts().find_map(ordered_date_in_string).map(str::to_owned))
-    {
+    if let Some(date) = ordered_date_in_statement(&written.text).or_else(|| texts().find_map(ordered_date_in_string)) {
         let what =
             format!("under DateStyle DMY, \"{date}\" in a definition, or beside a view, a scenario or a capture,");
         return Err(Error::unsupported(what)

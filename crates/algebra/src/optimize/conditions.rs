@@ -75,6 +75,7 @@ pub(super) fn on_masked_value(conditions: &[Expr], column: Column, value: &Expr)
 
 /// A group shows one of the spellings of its key, as in `min(n)` for the key `canonical(n)`. A condition that only compares
 /// such values is made to read the keys, so that it can be tested before the `input` is grouped.
+/// They must be stored values: one that is computed would then be computed early too, and could fail on a row that is dropped.
 pub(super) fn on_keys(condition: Expr, input: &Plan, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Expr {
     fn compared(expr: &Expr, key_of: &impl Fn(&Column) -> Option<Column>) -> Expr {
         use Function::{Abs, Add, And, In, IsNull, Multiply, Negate, Not, Or, Same, Subtract};
@@ -93,8 +94,15 @@ pub(super) fn on_keys(condition: Expr, input: &Plan, keys: &[Column], aggregates
     }
     let key_of = |column: &Column| {
         let (_, shown) = aggregates.iter().find(|(own, it)| own == column && it.fold == Fold::Min)?;
+        let Expr::Column(value) = shown.argument else { return None };
+        let scans_it =
+            |plan: &Plan| matches!(plan, Plan::Scan { columns, .. } if columns.iter().any(|it| it.1 == value));
+        input.contains(&scans_it).then_some(())?;
         keys.iter().copied().find(|key| key.ty == column.ty && spelling_of(input, *key) == Some(&shown.argument))
     };
+    if condition.columns().iter().any(|column| key_of(column).is_none()) {
+        return condition;
+    }
     Some(compared(&condition, &key_of)).filter(|it| reads_only(it, keys)).unwrap_or(condition)
 }
 

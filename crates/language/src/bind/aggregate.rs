@@ -223,7 +223,8 @@ impl Binder<'_> {
             return Err(no_such_function(name, "…"));
         }
         let order = self.inside_aggregate(|binder| {
-            let item = binder.order_item(&call.within_group[0])?;
+            let untyped_as = if matches!(function, OrderedSet::PercentileCont) { Type::Float8 } else { Type::Text };
+            let item = binder.order_item_as(&call.within_group[0], untyped_as)?;
             let value = binder.ordered_argument(call, item.value)?;
             Ok(OrderItem { value: only_where(binder.aggregate_filter(call)?.as_ref(), value), ..item })
         })?;

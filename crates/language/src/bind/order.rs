@@ -141,7 +141,13 @@ impl Binder<'_> {
 
     /// An item of an `ORDER BY` that sorts by an expression, and never by a target's name or number.
     pub(super) fn order_item(&mut self, item: &ast::OrderByExpr) -> Result<OrderItem> {
-        Ok(directed(self.expr(&item.expr)?, item))
+        self.order_item_as(item, Type::Text)
+    }
+
+    /// The same, where one without a type takes this.
+    pub(super) fn order_item_as(&mut self, item: &ast::OrderByExpr, ty: Type) -> Result<OrderItem> {
+        let operand = self.operand(&item.expr)?;
+        Ok(directed(self.typing.typed(operand, ty)?, item))
     }
 
     /// The target that each key names. One that is not among the first `width`, the select list, is added after them.

@@ -6,6 +6,9 @@ use sqlparser::tokenizer::Token;
 
 use super::tokens::raw_tokens;
 
+/// Of SQL in strings.
+const MAX_DEPTH: usize = 16;
+
 fn is_word(token: &Token, wanted: &str) -> bool {
     matches!(token, Token::Word(word) if word.value.eq_ignore_ascii_case(wanted))
 }
@@ -35,24 +38,36 @@ fn string_of(token: &Token) -> Option<&str> {
 }
 
 /// A date such as 01/04/2026 in a string, which may be an array, or SQL with strings of its own.
-pub fn ordered_date_in_string(string: &str) -> Option<&str> {
-    [string].into_iter().chain(string.split(['\'', '"', '$', '{', '}', ','])).find(|part| DateOrder::matters_to(part))
+pub fn ordered_date_in_string(string: &str) -> Option<String> {
+    in_string(string, MAX_DEPTH)
 }
 
 /// Such a date in one of a statement's strings, unless it is given to a function that takes a format.
 pub fn ordered_date_in_statement(text: &str) -> Option<String> {
+    in_statement(text, MAX_DEPTH)
+}
+
+fn in_string(string: &str, depth_left: usize) -> Option<String> {
+    let unescaped = string.replace('\\', "");
+    let mut parts = unescaped.split('"').chain(unescaped.split(['\'', '"', '$', '{', '}', ',']));
+    let date = parts.find(|part| DateOrder::matters_to(part)).map(str::to_owned);
+    date.or_else(|| in_statement(string, depth_left.checked_sub(1)?))
+}
+
+fn in_statement(text: &str, depth_left: usize) -> Option<String> {
     let tokens = tokens(&format!(";{text}"));
+    let casts_to_text = |it: &&Token| matches!(it, Token::DoubleColon | Token::Word(_)) && !is_type(it);
     tokens.windows(3).enumerate().find_map(|(at, three)| {
+        let next = || tokens[at + 3..].iter().find(|it| !casts_to_text(it));
         let has_format = three[1] == Token::LParen
             && ["to_date", "to_timestamp"].iter().any(|name| is_word(&three[0], name))
-            && !tokens[at + 3..].iter().take_while(|it| ![Token::Comma, Token::StringConcat].contains(it)).any(is_type);
-        ordered_date_in_string(string_of(&three[2]).filter(|_| !has_format)?).map(str::to_owned)
+            && matches!(next(), Some(Token::Comma | Token::StringConcat | Token::LParen));
+        in_string(string_of(&three[2]).filter(|_| !has_format)?, depth_left)
     })
 }
 
 /// Whether a statement, or SQL in one of its strings, casts anything but a literal to a date or a timestamp.
 pub fn casts_to_date(text: &str) -> bool {
-    const MAX_DEPTH: usize = 16;
     let mut texts = vec![text.to_owned()];
     (0..MAX_DEPTH).any(|_| {
         let mut tokens: Vec<_> = texts.iter().flat_map(|text| tokens(&format!(";{text}"))).collect();
