@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 920 are mended, and 53 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 922 are mended, and 54 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -21,6 +21,7 @@ Each has a page: how it showed, its cause, its fix and its test. 920 are mended,
 | [A node can be resident above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
+| [A purge that a backup fell into is never finished, if the restoring node dies during its commit](restored_purge_is_lost_with_the_restoring_node.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
@@ -116,6 +117,7 @@ Each has a page: how it showed, its cause, its fix and its test. 920 are mended,
 | [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
 | [A clone that once had a schedule loses its answers to the next `PURGE`](purge_refreshes_a_clone_that_was_once_scheduled.md) | A stored field. A scheduled clone stays `unpurged` until it is refreshed. |
 | [A passing read error made a node delete intact files](read_error_deletes_good_files.md) | Quarantine is no longer bounded for files that nothing has replaced. |
+| [`cluster recover` gives up a side unasked, if it meets only a node that joined that side later](recover_gives_up_a_side_that_it_met_by_a_new_node.md) | An operator may be asked twice about the same changes. |
 | [`cluster recover` gives up a side unasked, if that was recovered again since its last write](recover_gives_up_a_side_that_was_recovered_twice.md) |  |
 | [`whatif cluster recover` through a minority that is merely cut off takes back what the living majority acknowledged](recover_through_a_cut_off_minority_wins.md) | One node that returns with changes which a recovery has overlooked stops the cluster, until it is stopped or the command is run again. Each transaction has one more condition. A new flag, and a message that earlier versions refuse: upgrade every node before a recovery. |
 | [A recovery destroys all that follows a damaged record in the log that it goes on from](recovery_cuts_off_a_damaged_log.md) |  |
@@ -780,7 +782,8 @@ Each has a page: how it showed, its cause, its fix and its test. 920 are mended,
 | [On a busy cluster, a shuffle could be refused for two full disks](shuffle_refused_for_full_disks_on_a_busy_cluster.md) |  |
 | [A holder that fell silent and then lost its connection is not asked again](silent_holder_is_never_asked_again.md) |  |
 | [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) |  |
-| [A disk that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | A disk that spills or another program keep busy can pass for slow. One that still moves a megabyte a second passes for busy. |
+| [A slow disk is not noticed for as long as anybody reads a table](slow_disk_is_not_noticed_while_a_table_is_read.md) |  |
+| [A disk that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | A disk that another program keeps busy can pass for slow, as can any busy one on a system without `/proc/self/io`. One that still moves a megabyte a second passes for busy. |
 | [A voter that needs over 20 s to catch up is begun again for ever](slow_learner_never_votes.md) |  |
 | [A cluster on small disks that it has filled itself never starts again](small_full_disks_never_start_again.md) |  |
 | [A sound node took itself for cut off when half of a small cluster's disks stalled, and gave the catalog's lead away](sound_node_hands_the_lead_to_a_stalled_one.md) | A leader that is really cut off from just one or two nodes, which are most of its group, keeps the lead. |

@@ -12,4 +12,4 @@ Found by: not recorded
 
 **Test.** `a_node_with_a_slow_disk_steps_aside_unless_all_have_one` in `simulation/stepping_aside.rs`, and `neither_a_busy_disk_nor_one_that_hesitates_is_slow`.
 
-**Cost.** A disk that spills or another program keep busy can pass for slow. One that still moves a megabyte a second passes for busy.
+**Cost.** A disk that another program keeps busy can pass for slow, as can any busy one on a system without `/proc/self/io`. One that still moves a megabyte a second passes for busy.

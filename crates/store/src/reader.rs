@@ -48,7 +48,6 @@ impl SegmentReader {
                 return self.store.distrust(&self.id, file, flaw).map(|()| None);
             }
         }
-        self.store.note_moved(blocks.len());
         Ok(Some(Bytes::from(blocks).slice((range.start - start) as usize..(range.end - start) as usize)))
     }
 }

@@ -49,7 +49,6 @@ struct Folders {
     /// When each file in quarantine was last read again.
     reexamined: Mutex<HashMap<SegmentId, Instant>>,
     synced_segments: AtomicU64,
-    moved_bytes: AtomicU64,
     is_failing: AtomicBool,
     lends_reserve: AtomicBool,
 }
@@ -106,7 +105,6 @@ impl Store {
             readers: Arc::default(),
             reexamined: Mutex::default(),
             synced_segments: AtomicU64::default(),
-            moved_bytes: AtomicU64::default(),
             is_failing: AtomicBool::default(),
             lends_reserve: AtomicBool::default(),
         };
@@ -179,17 +177,13 @@ impl Store {
     }
 
     /// Hashes the whole file, and shows `see` each piece that it hashes. None if the file is missing or has a flaw.
-    fn verify(&self, id: &SegmentId, mut see: impl FnMut(&[u8])) -> io::Result<Option<BlockHasher>> {
+    fn verify(&self, id: &SegmentId, see: impl FnMut(&[u8])) -> io::Result<Option<BlockHasher>> {
         let file = found(File::open(self.file(id)))?.map_or_else(|| self.reinstate(id), |file| Ok(Some(file)))?;
         let Some(file) = file else {
             self.0.verified.lock().remove(id);
             return Ok(None);
         };
         let stamp = Stamp::of(&file.metadata()?);
-        let see = |piece: &[u8]| {
-            self.note_moved(piece.len());
-            see(piece);
-        };
         let hasher = match hash(id, &file, see) {
             Ok(hasher) => hasher,
             Err(flaw) => return self.distrust(id, &file, flaw).map(|()| None),
@@ -263,15 +257,6 @@ impl Store {
     /// How many segments this process has synced. While that grows, the disk is at worst slow.
     pub fn synced_segments(&self) -> u64 {
         self.0.synced_segments.load(Ordering::Relaxed)
-    }
-
-    /// How many this process has read or written, which tells how busy the disk is.
-    pub fn moved_bytes(&self) -> u64 {
-        self.0.moved_bytes.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn note_moved(&self, bytes: usize) {
-        self.0.moved_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
     }
 
     /// How much room the disk has.

@@ -80,7 +80,6 @@ impl Write for SegmentWriter {
         }
         let written = self.file.write(&bytes[..bytes.len().min(self.allowed_bytes)])?;
         self.allowed_bytes -= written;
-        self.store.note_moved(written);
         self.hasher.update(&bytes[..written]);
         Ok(written)
     }

@@ -125,7 +125,12 @@ impl Watchdog {
         let (mut ticks, mut idle_ticks) = (0, 0);
         while idle_ticks < STALLED_AFTER_TICKS {
             if let Ok(outcome) = timeout(TICK, &mut probe).await {
-                self.catalog.context.pulse.pace.note_probe(TICK * ticks, self.disk.moved_bytes() - moved_bytes);
+                let (took, moved_bytes) = (TICK * ticks, self.disk.moved_bytes().saturating_sub(moved_bytes));
+                self.catalog
+                    .context
+                    .pulse
+                    .pace
+                    .note_probe(took, moved_bytes as f64 / (PROBE_EVERY + took).as_secs_f64());
                 return outcome;
             }
             ticks += 1;

@@ -45,7 +45,7 @@ pub(crate) trait Disk: Send + Sync {
     async fn probe(&self) -> Result<()>;
     /// Grows while the disk gets writes done, however slowly.
     fn progress(&self) -> u64;
-    /// How many this process has read or written.
+    /// How many this process has written, or read from beyond the kernel's cache. It is 0 where the system does not tell.
     fn moved_bytes(&self) -> u64;
     /// What segments may still take, which leaves out the reserve.
     async fn free_bytes(&self) -> Result<u64>;
@@ -120,7 +120,7 @@ impl Disk for Store {
     }
 
     fn moved_bytes(&self) -> u64 {
-        Store::moved_bytes(self)
+        pace::moved_bytes(&std::fs::read_to_string("/proc/self/io").unwrap_or_default())
     }
 
     async fn remove(&self, segment: Segment) -> Result<()> {

@@ -21,10 +21,17 @@ struct Probes {
     slow_in_a_row: u32,
 }
 
+/// By the text of Linux's `/proc/self/io`.
+pub(super) fn moved_bytes(counters: &str) -> u64 {
+    let counters = counters.lines().filter_map(|line| line.split_once(": "));
+    let moved = counters.filter(|(name, _)| ["read_bytes", "write_bytes"].contains(name));
+    moved.filter_map(|(_, bytes)| bytes.parse::<u64>().ok()).sum()
+}
+
 impl Pace {
-    /// `moved_bytes` are those that were read or written since the probe before.
-    pub fn note_probe(&self, took: Duration, moved_bytes: u64) {
-        let is_busy = moved_bytes as f64 > BUSY_BYTES_A_SECOND * took.as_secs_f64();
+    /// The rate is that of reads and writes since the probe before.
+    pub fn note_probe(&self, took: Duration, bytes_a_second: f64) {
+        let is_busy = bytes_a_second > BUSY_BYTES_A_SECOND;
         // Only a quicker probe clears a disk that has been found slow.
         let is_slow = took >= SLOW_FROM && (self.is_slow() || !is_busy);
         let Probes { prompt_in_a_row, slow_in_a_row } = &mut *self.0.lock();
@@ -49,9 +56,14 @@ mod tests {
     fn is_slow_after(probes: &str) -> bool {
         let pace = Pace::default();
         for probe in probes.chars() {
-            pace.note_probe(SLOW_FROM * u32::from(probe != '.'), if probe == 'B' { 1 << 24 } else { 1 << 12 });
+            pace.note_probe(SLOW_FROM * u32::from(probe != '.'), if probe == 'B' { 2e7 } else { 4e3 });
         }
         pace.is_slow()
+    }
+
+    #[test]
+    fn reads_from_the_kernels_cache_keep_no_disk_busy() {
+        assert_eq!(moved_bytes("rchar: 9000\nread_bytes: 40\nwrite_bytes: 2\ncancelled_write_bytes: 700\n"), 42);
     }
 
     #[test]

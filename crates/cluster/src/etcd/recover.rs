@@ -212,18 +212,17 @@ impl Voter {
             let follows = membership.history.epoch;
             let mut settled = membership.history.settled.clone();
             settled.extend(logs[&from].own.epoch, logs[&from].end);
-            let kept = settled.clone();
             let mut latest = secured.map_or(0, |mark| mark.epoch).max(follows);
             for (_, opponent) in known.opponents() {
-                settled = settled.with(&opponent.settled);
                 latest = latest.max(opponent.epoch);
             }
             let mut told = known.told.clone();
             secured.iter().chain(&known.memory.secured).for_each(|mark| told.extend(mark.epoch, mark.end()));
-            if !kept.cover_all(&told) {
+            if !settled.cover_all(&told) {
                 changes = Changes::SomeLost;
             }
-            Recovery { follows, epoch: new_epoch(latest), settled: settled.with(&told), has_fallback }
+            let settled = settled.with(&told).with(&known.settled_by(given_up));
+            Recovery { follows, epoch: new_epoch(latest), settled, has_fallback }
         };
         self.host.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, recovery).await??;
         self.recheck_membership();

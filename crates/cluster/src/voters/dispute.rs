@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::history::History;
+use super::history::{Extents, History};
 use super::known::{CALLED_WITHIN, Known, Opponent};
 use crate::catalog::mark::Mark;
 use crate::{Error, Result};
@@ -69,6 +69,13 @@ impl Known {
         )))
     }
 
+    /// What the other side has settled, if it is `given_up` by name. That includes the epochs which it has kept, and whose witnesses
+    /// may all be off. So no other recovery may make their marks void.
+    pub fn settled_by(&self, given_up: Option<&str>) -> Extents {
+        let opponents = self.opponents().filter(|_| given_up.is_some());
+        opponents.fold(Extents::default(), |all, (_, opponent)| all.with(&opponent.settled))
+    }
+
     /// The node that a recovery is passed on to, since only its side has something to lose. `given_up` is a node of the side
     /// that the operator does not want.
     pub fn side_to_keep(&self, given_up: Option<&str>) -> Result<Option<String>> {
@@ -92,7 +99,6 @@ impl Known {
 
 #[cfg(test)]
 mod tests {
-    use super::super::history::Extents;
     use super::super::known::Memory;
     use super::super::membership::Membership;
     use super::super::witness::Verdict;
@@ -176,6 +182,17 @@ mod tests {
                     theirs.history.epoch
                 );
             }
+        }
+    }
+
+    #[test]
+    fn a_side_that_is_met_through_a_node_without_marks_keeps_its_claim() {
+        let mut known = knowing(membership(0, &[]), mark(0, 2, 120));
+        known.hear("new", None, membership(8, &[(0, 90), (7, 95)]), None, false);
+        for (given_up, is_overlooked) in [(None, true), (Some("new"), false)] {
+            let mut next = membership(9, &[(0, 120)]).history;
+            next.settled = next.settled.with(&known.settled_by(given_up));
+            assert_eq!(next.overlooks(mark(7, 2, 95)), is_overlooked);
         }
     }
 
