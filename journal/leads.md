@@ -4,6 +4,8 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
+- After an integer column became `numeric`, a statement's question gave 2000 where a plain subquery gave 1800. The question has today's type, and the subquery the capture's.
+- A sweep with no points does not check a statement's question.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
 - A scenario's outer join can insert NULL into a `NOT NULL` column that is newer than its capture.
 - In `COPY`'s text format under `NULL ''`, a lone final backslash gives `''` and not NULL.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 922 are mended, and 54 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 927 are mended, and 54 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -168,6 +168,7 @@ Each has a page: how it showed, its cause, its fix and its test. 922 are mended,
 | [Rows vanished in some runs of a query over a float sum or over groups of a plain numeric](a_subquery_computed_twice_disagrees.md) | Only in what is computed twice: the terms of one float sum are sorted, and have to fit in one node's memory, and `min`, `max` and group keys of plain numerics, floats and intervals go through text. `Function::Spelled` is a new variant, so a node of 0.2 refuses such plans. |
 | [A query with the word `version` or `current_user` in it is computed in floats, or loses its error](a_word_sends_a_query_to_another_engine.md) | Such constructs get `0A000` beside the catalog's relations. No document offered them. |
 | [`COMPARE` on an accepted capture had its sides in two editions of a time zone](accepted_capture_compares_two_editions.md) | That statement is refused until the capture is refreshed. |
+| [An accepted capture's terms met the new rules in the `SELECT`, or in a question's axis](accepted_capture_meets_new_rules_in_a_select_or_an_axis.md) | Such a `SELECT` gets `WI001` if the tables are gone. One that takes its zones from rows is not caught, nor one around a question in `FROM`, nor a join to a capture that has the new rules. |
 | [An accepted capture took a bound parameter that was read by the new rules](accepted_capture_takes_a_parameter_of_another_edition.md) |  |
 | [An accepted capture answers a scenario that reads a changed time zone with a figure that neither edition gives](accepted_capture_takes_a_scenario_of_another_edition.md) | Such a scenario is rerun, or gets `WI001`. Only the capture's own zones are known to be unchanged, so any other counts. An accepted capture's sweeps go point by point, and it may do without cached levels. |
 | [An accepted capture's scenario took rows of a capture that goes by the new rules](accepted_capture_takes_rows_of_a_rerun_capture.md) |  |
@@ -335,6 +336,7 @@ Each has a page: how it showed, its cause, its fix and its test. 922 are mended,
 | [A capture missed the error of an operand in a row where another operand is NULL](null_operand_hides_another_operands_error.md) | A fixed piece that can fail is computed twice at capture if another piece may be NULL. Captures that are already stored [are in doubt](older_records_keep_their_mistakes.md) until they are refreshed, if they may have this mistake. |
 | [Numbering the items of FROM made relaxed SQL fail on rerun, or be refused](numbering_rows_spoils_relaxed_sql.md) | There, two windows may again take rows that look alike in different orders in PostgreSQL: see `relaxed_sql_numbers_rows_too_coarsely`. |
 | [Two old images and two voters that were down while a node was added answer without an acknowledged load](old_images_beside_voters_that_were_replaced.md) |  |
+| [A change by a table's old name reached the older of two captures, and not the newer](old_name_changes_only_one_of_two_captures_of_a_table.md) |  |
 | [An older capture can miss an overflow, or the error of a subquery's column, beside a NULL](older_capture_skips_an_overflow.md) | Everyday sums of 0.2.2 have the mark too. Without their tables they need that statement once. |
 | [A named scenario lost a renamed table that an older node had written to](older_node_forgets_former_names.md) |  |
 | [A scenario, a view or a capture that an earlier version stored could keep that version's mistake](older_records_keep_their_mistakes.md) | An optional field in every entry. Some older records that were right are refused with those that were not, and [the manual](../../docs/operating.md#upgrading) says what to make again: a scenario over a dropped table that no capture knows, a view with a list of aliases over a capture's `*`, and a capture whose operands never are NULL, which is rerun until it is refreshed and gets `WI001` if its tables are gone. |
@@ -349,6 +351,7 @@ Each has a page: how it showed, its cause, its fix and its test. 922 are mended,
 | [A month that pandas shows as 2026-03 is loaded from Parquet as 674](pandas_period_is_loaded_as_its_ordinal.md) | An external table that has such a column as a `bigint` needs `REFRESH COLUMNS`. |
 | [One parameter for a date and a timestamp stores midnight in the timestamp](parameter_for_two_columns_loses_its_time.md) |  |
 | [A bound parameter without a type got a new one at each use](parameter_has_a_type_for_each_use.md) |  |
+| [A parameter of a sweep's axis was widened by a later use](parameter_of_an_axis_is_widened_by_a_later_use.md) |  |
 | [A damaged Parquet file was loaded with wrong values, though its checksums showed the damage](parquet_checksums_are_ignored.md) | A CRC-32 over each page that has one. |
 | [A Parquet float lost its cents](parquet_float_loses_digits_in_numeric.md) |  |
 | [Midnight in Paris was loaded as the day before](parquet_time_zone_is_dropped.md) |  |
@@ -794,6 +797,7 @@ Each has a page: how it showed, its cause, its fix and its test. 922 are mended,
 | [An empty node took notice of another cluster's write, and then stopped all of its own](strangers_notice_stops_a_sound_cluster.md) |  |
 | [A node that had been struck off gave `WI002` at once, for a shuffle](struck_off_node_refuses_a_shuffle_at_once.md) |  |
 | [A retired node that woke to find itself off the map gave `WI002` at once, and not after the timeout](struck_off_node_refuses_at_once.md) |  |
+| [A sweep ran a statement's `trace()` at each point](sweep_runs_a_steady_trace_at_each_point.md) |  |
 | [No node could retire while any session had a temporary table](temporary_table_blocks_retiring.md) |  |
 | [A test could take a port's probe for its node, and fail](tests_probe_ports_by_listening.md) |  |
 | [Three full disks in two placement groups have a shuffle refused](three_full_disks_in_two_groups_refuse_a_shuffle.md) |  |
@@ -969,6 +973,7 @@ Each has a page: how it showed, its cause, its fix and its test. 922 are mended,
 | [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
 | [The line that was suggested for a parameter outside its domain got 42710 from ALTER CAPTURE](suggested_parameter_line_is_refused.md) |  |
 | [A sweep whose axis reads a captured lake gets `WI001` once the captured files are gone](sweep_is_refused_once_its_axis_lake_has_moved_on.md) |  |
+| [A sweep got `42P01` for a table whose capture only its axis read](sweep_loses_a_table_whose_capture_only_its_axis_reads.md) |  |
 | [A sweep missed its input in a call's string](sweep_misses_its_input_in_a_calls_string.md) |  |
 | [A sweep overlooked an input that its named scenario used](sweep_overlooks_a_named_scenarios_input.md) |  |
 | [A sweep over quoted dates or NULL failed with a type error](sweep_refuses_quoted_values.md) |  |

@@ -78,7 +78,10 @@ async fn describe_resolved(
         for own in
             explore::points_of_each_type(&mut resolver.binder(&scope, point), &scope, &what_if, how.axes(), select)?
         {
-            let mut there = resolver.binder(&scope, &[&own, point].concat()).with_dates(dates);
+            let mut there = resolver.binder(&scope, point).with_dates(dates);
+            // A use in an axis or the target is the first.
+            how.queries().try_for_each(|query| there.query_of_baseline(query).map(|_| ()))?;
+            there.move_to([&own, point].concat());
             // What fails at only some points does so when it is run, and then names the point.
             if there.query(select).and_then(|_| ask::check_scenario(&mut there, &scope, &mentioned, &what_if)).is_ok() {
                 description.widen_parameters(&Description::of_parameters(&there));

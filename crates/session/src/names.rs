@@ -67,16 +67,20 @@ impl Names {
         let mentioned = statement.relations();
         let mut lookup = Lookup::new(*resolver, qualifier);
         let mut what_if = statement.command.what_if().cloned().flatten().unwrap_or_default();
+        // An axis or a target is asked without the statements.
+        let in_select =
+            if let Command::Explore { select, .. } = &statement.command { Some(select.relations()) } else { None };
+        let asked = in_select.as_ref().unwrap_or(&mentioned);
         lookup.open(&mentioned).await?;
         lookup.add(mentioned.clone()).await?;
         if statement.command.what_if().is_some() || matches!(statement.command, Command::Change(_)) {
-            what_if = lookup.add_scenario(&mentioned, what_if).await?;
+            what_if = lookup.add_scenario(asked, what_if).await?;
             if let Some(name) = selected
                 && lookup.reads_capture(&mentioned, &what_if).await?
             {
                 let is_whole = truncated(name) == name || is_scenario(transaction, name).await?;
                 let name = if is_whole { name } else { truncated(name) };
-                what_if = lookup.add_scenario(&mentioned, what_if.after(unplaced(name))).await?;
+                what_if = lookup.add_scenario(asked, what_if.after(unplaced(name))).await?;
             }
         }
         if !lookup.scenarios.is_empty() {
@@ -87,7 +91,7 @@ impl Names {
             return Err(tables::unknown(Kind::Table, &unplaced(name)));
         }
 
-        lookup.forget_idle_tables(&statement.command, &mentioned, &what_if);
+        lookup.forget_idle_tables(asked, &mentioned, &what_if);
         let Lookup { scope, inner, written_out, .. } = lookup;
         let inner = Question::at_each_place(&inner, &scope, &what_if, &mentioned);
         let reads_its_target =
@@ -144,11 +148,8 @@ impl<'a> Lookup<'a> {
 
     /// A table that nothing here reads needs no right or lake for being changed by a named scenario, whose statement is then passed
     /// over, or for a question in `FROM`, which has its own names. It leaves the scope, so that nothing can read it.
-    fn forget_idle_tables(&mut self, command: &Command, mentioned: &BTreeSet<String>, what_if: &WhatIf) {
-        // One in an axis or a target is asked without the statements.
-        let is_under_them =
-            |name: &String| !matches!(command, Command::Explore { select, .. } if !select.relations().contains(name));
-        let has_question = mentioned.iter().any(|name| Answer::is_question(name) && is_under_them(name));
+    fn forget_idle_tables(&mut self, asked: &BTreeSet<String>, mentioned: &BTreeSet<String>, what_if: &WhatIf) {
+        let has_question = asked.iter().any(|name| Answer::is_question(name));
         let has_lake = || self.scope.stored.values().any(|found| found.entry.external().is_some());
         let steps = || self.scenarios.iter().flat_map(|what_if| what_if.steps());
         if !(has_question || steps().any(|step| step.is_optional())) || (self.resolver.user.reads_all() && !has_lake())

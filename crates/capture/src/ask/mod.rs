@@ -33,7 +33,7 @@ use std::time::Instant;
 
 use algebra::{Plan, Source};
 use dataflow::Batches;
-use exact::{Code, Error, Result};
+use exact::{Code, Error, Result, ZoneRules};
 use futures::FutureExt;
 use itertools::Itertools;
 use language::{Answer, Binder, Declaration, Explain, Name, Recipient, Select, Table, WhatIf};
@@ -77,11 +77,20 @@ async fn answer(
     explain: Option<Explain>,
 ) -> Result<Rows> {
     let began = Instant::now();
-    let query = call.binder(scope).for_recipient(recipient).query(select)?;
-    let names = select.relations();
+    let (names, bind) = (select.relations(), || call.binder(scope).for_recipient(recipient).query(select));
+    let has_other_zones =
+        |found: &tables::Found| matches!(Capture::of(&found.entry), Ok(Some(it)) if it.doubts.has_other_zones());
+    let (query, zones) = match scope.stored.values().any(has_other_zones) {
+        true => ZoneRules::consulted_by(bind),
+        false => (bind(), ZoneRules::default()),
+    };
+    let query = query?;
     check_parameters(scope, &names, what_if)?;
     let subqueries = AtomicUsize::new(0);
-    let (asked, database) = Asker::new(call, scope, &subqueries).prepare(&names, what_if).await?;
+    let (mut asked, database) = Asker::new(call, scope, &subqueries).prepare(&names, what_if).await?;
+    for Asked { database, .. } in asked.iter_mut().filter(|asked| zones.contradict(&asked.capture.doubts.zones)) {
+        database.scenario.zones = zones.clone();
+    }
     let answered = attempts::answer_keeping(call, query.plan, &asked, &database, explain.is_some()).await?;
     if let Some(explain) = explain {
         return explain::lines(call, &asked, answered, (explain == Explain::Analyze).then_some(began))

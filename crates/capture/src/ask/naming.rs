@@ -198,6 +198,10 @@ pub(super) fn outline(scope: &Scope, found: &Found, capture: &Capture, what_if: 
     outline
 }
 
+fn pinned(capture: &Found) -> impl Iterator<Item = &tables::PinnedTable> {
+    capture.entry.origin().into_iter().flat_map(|origin| &origin.tables)
+}
+
 /// Fails if a statement of the scenario would be passed over, though it may be meant for something that is `read`.
 pub(super) async fn check_nothing_is_missed(
     scope: &Scope,
@@ -223,12 +227,19 @@ pub(super) async fn check_nothing_is_missed(
                 return Err(reference.mismatch().at(step.position));
             }
         }
-        // A capture may take the name for a table that is also read as it is now, by another name.
-        for renamed in scope.renamed.values() {
+        // A capture may take the name for a table that is also read as it is now, or by a later capture, by another name.
+        for (capture, renamed) in &scope.renamed {
             let Some(captured) = renamed.captured_names.get(name) else { continue };
+            let id = pinned(&scope.stored[capture]).find(|table| table.name == *captured).map(|table| table.id);
+            let misses_a_capture = !scope.references.contains_key(name)
+                && Capture::among(scope, read)?.into_iter().any(|(_, found, other)| {
+                    pinned(found).any(|table| Some(table.id) == id) && !is_for(scope, (found, other), step)
+                });
             let mut others =
                 renamed.captured_names.iter().filter(|(other, same)| *same == captured && *other != captured);
-            if let Some((now, _)) = others.find(|(other, _)| *other != scope.name_now(name) && is_read(other)) {
+            if let Some((now, _)) =
+                others.find(|(other, _)| *other != scope.name_now(name) && (misses_a_capture || is_read(other)))
+            {
                 let message = format!("the scenario changes \"{captured}\", which is now called \"{now}\"");
                 let hint = "Use the new name. Only captures answer to the old one.";
                 return Err(step.blame(Error::new(Code::UNKNOWN_RELATION, message).with_hint(hint)));

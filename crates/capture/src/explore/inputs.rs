@@ -52,12 +52,12 @@ pub(super) fn steady_places(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> V
     let varies = |name: &String| axes.iter().any(|axis| is_read_in(scope, &[name.clone()].into(), &axis.name.text));
     let mut places = vec![];
     for what_if in scope.answers.values().filter_map(|(_, call)| call.what_if()).chain([what_if]) {
+        let mut is_reached = false;
         for step in what_if.steps() {
-            let (varying, steady): (Vec<_>, Vec<_>) = step.relations().into_iter().partition(varies);
+            let follows = |name: &String| varies(name) || (is_reached && Answer::is_question(name));
+            let (varying, steady): (Vec<_>, Vec<_>) = step.relations().into_iter().partition(follows);
             places.extend(steady.into_iter().map(|name| (step.id, name)));
-            if !varying.is_empty() || axes.iter().any(|axis| step.reads_input(&axis.name.text)) {
-                break;
-            }
+            is_reached |= !varying.is_empty() || axes.iter().any(|axis| step.reads_input(&axis.name.text));
         }
     }
     places

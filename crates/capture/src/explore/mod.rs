@@ -56,6 +56,7 @@ pub async fn answer(
     }
     let scope = &scope;
     let zones_of_values = how.axes().iter().fold(call.zones_of_values.clone(), |zones, axis| zones.with(&axis.zones));
+    exact::ZoneRules::note(|rules| rules.with(&zones_of_values));
     let subject = Subject {
         call: Call { zones_of_values, ..call.clone() },
         scope: scope.clone(),

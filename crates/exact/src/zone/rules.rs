@@ -68,6 +68,11 @@ impl ZoneRules {
             && self.zones.iter().all(|(name, print)| is_fixed(name) || others.zones.get(name) == Some(print))
     }
 
+    /// Whether one of these zones is known to differ among the `others`.
+    pub fn contradict(&self, others: &ZoneRules) -> bool {
+        self.zones.iter().any(|(name, print)| others.zones.get(name).is_some_and(|other| other != print))
+    }
+
     /// With those that an expression may look up.
     pub fn include(&mut self, expr: &Expr) {
         expr.walk(&mut |part| match part {

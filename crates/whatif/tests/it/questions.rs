@@ -279,6 +279,8 @@ fn a_parameter_beside_an_input_has_a_type_for_all_points() -> Result<()> {
     const NUMERIC: u32 = 1700;
     const NUMERIC_ARRAY: u32 = 1231;
     let (_service, mut client) = started()?;
+    let in_axis = "SWEEP $n IN (SELECT generate_series(1, $1)) SELECT total * $n / $1 FROM fees";
+    assert_eq!(client.parameter_types(in_axis)?, client.parameter_types("SELECT $1::integer")?);
     for points in ["0.9, 1", "1, 0.9"] {
         for (fee, select, right) in [
             ("$f + $1", "TABLE fees", NUMERIC),

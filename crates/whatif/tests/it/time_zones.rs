@@ -189,7 +189,13 @@ fn accepted_terms_answer_just_the_scenarios_that_take_no_new_rules() -> Result<(
     let mut client = connect(&service, 0);
     client.execute("ALTER CAPTURE nights ACCEPT; REFRESH CAPTURE early; SET undeclared = 'refuse'")?;
     assert_eq!(scalar(&mut client, &ask("id < 9")), before);
-    assert!(client.run(&ask("id IN (TABLE early)"))?.is_err_and(|failure| failure.code == "WI001"));
+    for mixed in [
+        ask("id IN (TABLE early)"),
+        ask("at < (SELECT t FROM (SWEEP $t IN (TIMESTAMPTZ '2026-01-11 04:00 Europe/Paris') SELECT $t AS u) q)"),
+        format!("SELECT sum - (SELECT sum(id) {NIGHT}) FROM nights"),
+    ] {
+        assert!(client.run(&mixed)?.is_err_and(|failure| failure.code == "WI001"), "{mixed}");
+    }
     for (zone, is_declared) in [("+01", true), ("Europe/Paris", false), ("UTC", true)] {
         let outcome = client.run_bound(&ask("at < $1::timestamptz"), &[Some(format!("2026-01-11 04:00 {zone}"))])?;
         assert_eq!(outcome.is_ok(), is_declared, "{zone}");
