@@ -149,6 +149,7 @@ Testers (models) who wrote none of these read them. What they did not list is as
 |---|---|---|
 | `questions::points_targets_and_questions_in_statements_see_the_tables_as_captured` | A statement's question beside two versions gives rows, where it got `42P09`. That refusal is now demanded of an axis. | [A question in a statement is a subquery](a-question-and-its-place.md) |
 | `time_zones::random_captures_answer_as_new_ones_do_under_one_edition` | Stricter. A capture may have a further class, and is asked eight more scenarios. | No answer mixes two editions |
+| `guard_with_a_shared_condition` | A case with a shared division before its guards gave way to one with it after them. | [That part of a fix was undone](bugs/shared_division_leaves_its_guard_behind_in_the_or.md) |
 
 ## Restored in 0.5
 

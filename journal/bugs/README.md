@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 927 are mended, and 54 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 928 are mended, and 54 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -845,7 +845,7 @@ Each has a page: how it showed, its cause, its fix and its test. 927 are mended,
 | [A capture with a long answer could not be read](capture_with_a_long_answer_cannot_be_read.md) | Such a statement is begun two or three times, as is one that cannot fit at all. |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | Such a capture is tried twice, and each refresh starts afresh. `sources()` and `trace()` bind it without the fence, and can still fail. So can a scenario that brings the first such row. `MATERIALIZED` ends all that. |
 | [Common queries on `pg_catalog` were refused once its subqueries and privileges were true](catalog_queries_newly_refused.md) | None. [Some subqueries still fail](more_small_differences_from_postgresql.md). To undo the first fix would bring back wrong nulls in their place. |
-| [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) | A shared condition that fails may now be tested before its guard, where PostgreSQL does that too. |
+| [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) |  |
 | [Trailing spaces beside a `character` were refused where they were only shown](character_refuses_spaces_that_are_only_shown.md) | An older capture that compares with such a subquery's column is bound to another plan, and so is rerun until it is refreshed. |
 | [`whatif cluster up` never started its cluster again once a node had been retired](cluster_up_fails_after_a_retirement.md) |  |
 | [`COMPARE` ignored a key of `GROUP BY` that is a number](compare_ignores_an_integer_key.md) | Where other columns told the rows apart already, the result has `plan_id` in place of three columns. `BY` gives the old ones. |
@@ -958,6 +958,7 @@ Each has a page: how it showed, its cause, its fix and its test. 927 are mended,
 | [`SEEK` failed at a value that it had passed over](seek_fails_at_a_value_that_it_passed_over.md) |  |
 | [`SEEK` refused a median, or any other float](seek_refuses_a_median.md) |  |
 | [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
+| [A division that an `OR`'s branches share was tested before their guards](shared_division_leaves_its_guard_behind_in_the_or.md) | `(8 / k = 2 AND k = 4) OR (8 / k = 2 AND k = 5)` fails on a `k` of 0, as in version 0.4. PostgreSQL answers. |
 | [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | A large shuffle makes more and smaller segments on a small node. |

@@ -37,12 +37,13 @@ pub(super) fn in_order_of_cost(condition: Expr, written: &WrittenCosts) -> Expr 
 }
 
 /// The conjuncts, with what the branches of an `OR` share taken out of it. PostgreSQL does that before it counts their costs.
+/// What can fail stays behind its guards, which may be shared to PostgreSQL and not to us.
 fn factors(condition: Expr, written: &WrittenCosts) -> Vec<Expr> {
     let each = || condition.args().iter().map(|arg| factors(arg.clone(), written));
     match &condition {
         Expr::Call { function: Function::And, .. } => each().flatten().collect(),
         Expr::Call { function: Function::Or, .. } if !written.forms.contains_key(&condition) => {
-            algebra::factored(each().collect(), |_| true).unwrap_or_else(|| vec![condition])
+            algebra::factored(each().collect(), |part| !part.can_fail()).unwrap_or_else(|| vec![condition])
         }
         _ => vec![condition],
     }
