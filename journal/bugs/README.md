@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 928 are mended, and 54 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 931 are mended, and 56 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -20,6 +20,7 @@ Each has a page: how it showed, its cause, its fix and its test. 928 are mended,
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [A node can be resident above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
+| [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [A purge that a backup fell into is never finished, if the restoring node dies during its commit](restored_purge_is_lost_with_the_restoring_node.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
@@ -44,6 +45,7 @@ Each has a page: how it showed, its cause, its fix and its test. 928 are mended,
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
 | [A `MERGE` of 600,000 short rows gets `53200` on 512 MiB](large_merge_is_refused_for_memory.md) | refused |
 | [A large `LIMIT` over a `UNION ALL` runs out of memory](limit_over_a_large_union_runs_out_of_memory.md) | refused |
+| [A long text on the way to a result is refused if the query has it twice](long_text_that_is_written_twice_is_refused.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
@@ -430,6 +432,7 @@ Each has a page: how it showed, its cause, its fix and its test. 928 are mended,
 | [`set_config(name, NULL, …)` succeeds and does nothing](set_config_to_null_keeps_the_scenario.md) |  |
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
 | [`COMPARE SHAPLEY` asked a statement's question only once](shapley_asks_a_statements_question_once.md) | The question of the nth statement runs up to 2ⁿ⁻¹ times. One that `what_if()`'s string has too, word for word, is refused as standing under two scenarios. |
+| [A scenario's date parameter was a day early, if it also met a `timestamptz`](shared_date_parameter_moves_back_a_day.md) | One binary value cannot carry both a day and the client's zone. So a `timestamptz` column then meets midnight in UTC, or a `date` column an instant, where a driver would send PostgreSQL two values. Use two parameters. A `7.0` that is shared by an `integer` and a `numeric` gets `22P02`, as it does in text. |
 | [While one lake does not answer, `/metrics` has no capture's lag](silent_lake_hides_every_captures_lag.md) | A scrape takes 3 s while a lake is silent. |
 | [A slow backup sets the time of the latest backup back](slow_backup_sets_the_last_backups_time_back.md) |  |
 | [Some rare spellings were misread or refused](small_misreadings.md) |  |
@@ -856,6 +859,7 @@ Each has a page: how it showed, its cause, its fix and its test. 928 are mended,
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
 | [Sweeps in `FROM` that each fit alone got `53200`](crowded_statement_in_from_is_refused.md) | Its finished points are computed again. A sweep that has sent rows to its client can still be refused. |
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
+| [Under `DateStyle` DMY, `d + interval '1 day' AS date` was taken for a cast of text](day_first_refuses_a_column_named_date.md) |  |
 | [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) |  |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
@@ -981,6 +985,7 @@ Each has a page: how it showed, its cause, its fix and its test. 928 are mended,
 | [`TABLE pg_stat_activity` was a syntax error](table_of_pg_catalog_is_a_syntax_error.md) | A query on `pg_catalog` is cut into tokens once more. |
 | [With `--etcd`, a table with about forty captures could be neither purged nor dropped](table_with_forty_captures_cannot_be_purged.md) | Such a commit is tried again whenever any other change comes between its two steps. |
 | [Once 800 clones with long names pin a table, it can be neither revoked nor dropped](table_with_many_clones_takes_no_revoke.md) | The same. |
+| [Three windows over 110 MB got `53200` on 256 MiB](three_windows_no_longer_fit_a_small_node.md) |  |
 | [Three windows over a small table with text were refused for memory](three_windows_over_text_run_out_of_memory.md) | Text that is a small part of its buffers is copied once more before a sort. |
 | [`statement_timeout` counted the client's time between two fetches](timeout_runs_while_a_portal_rests.md) |  |
 | [`unreachable_timeout` was ignored if it was set in the course of a transaction](timeout_set_in_a_transaction_is_ignored.md) |  |

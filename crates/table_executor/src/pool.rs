@@ -104,13 +104,16 @@ impl Pool {
     fn has_room_alone(&self, state: &State, reservation: &MemoryReservation, bytes: usize) -> bool {
         let asking = &state.claims[&reservation.consumer().id()];
         let is_own = |claim: &Claim| claim.account.id() == asking.account.id();
-        if asking.is_merge {
+        // Windows overdraw the pool too, and the node has no room for both.
+        let has_windows = state.claims.values().any(|claim| is_own(claim) && claim.is_window);
+        let overdraws = |claim: &Claim| claim.is_merge && !has_windows;
+        if overdraws(asking) {
             let overdrawn = |bytes: usize| bytes + bytes / MERGES_OVERDRAW_ONE_IN;
             let usage = state.usage_of(|claim| is_own(claim) && !claim.is_window);
             return asking.bytes + bytes <= overdrawn(self.limit_bytes / LEFT_ONE_IN)
                 || usage.total_bytes() + bytes <= overdrawn(self.limit_bytes);
         }
-        let counts = |claim: &Claim| claim.is_window == asking.is_window && !(claim.is_merge && asking.can_spill);
+        let counts = |claim: &Claim| claim.is_window == asking.is_window && !(overdraws(claim) && asking.can_spill);
         let mut usage = state.usage_of(|claim| is_own(claim) && counts(claim));
         if asking.can_spill {
             let all_fixed_bytes = state.usage_of(is_own).fixed_bytes;
@@ -219,6 +222,8 @@ mod tests {
             MemoryConsumer::new("sort").with_can_spill(true).register(&pool).try_grow(400).unwrap();
             second.try_grow(400).unwrap();
             assert!(first.try_grow(1).is_err() && second.try_grow(400).is_err());
+            let _window = MemoryConsumer::new(WINDOW).register(&pool);
+            assert!(second.try_grow(1).is_err());
             exact::Result::<_>::Ok(())
         };
         Account::of(2).govern(statement).await.unwrap();

@@ -144,6 +144,11 @@ impl<'a> Typing<'a> {
 
     fn widen(&mut self, argument: usize, ty: Type) {
         let (widest, differs) = self.widest[argument].get_or_insert((ty, false));
+        // A driver would send a day as its own midnight, which in UTC may be on the day before.
+        if *widest == Type::Timestamptz && ty.is_moment() {
+            return;
+        }
+        let ty = if widest.is_moment() && ty == Type::Timestamptz { Type::Timestamp } else { ty };
         *differs |= widest.oid_and_size() != ty.oid_and_size();
         *widest = match widest.common(ty) {
             // A float would round what another statement takes exactly.

@@ -78,8 +78,9 @@ pub fn casts_to_date(text: &str) -> bool {
             [ty, Token::LParen, ..] => is_type(ty),
             [_, value, Token::DoubleColon, ty] => is_type(ty) && string_of(value).is_none(),
             [before, value, cast, ty] => {
-                // `AS` takes all that stands before it, which may only end in a string.
-                let is_whole = matches!(before, Token::LParen | Token::Comma) || is_word(before, "select");
+                // `AS` takes all that stands before it, which may only end in a string. An interval or a zone ends no text.
+                let is_whole = matches!(before, Token::LParen | Token::Comma)
+                    || ["select", "interval", "zone"].iter().any(|word| is_word(before, word));
                 is_type(ty) && is_word(cast, "as") && !(is_whole && string_of(value).is_some())
             }
             _ => false,

@@ -57,6 +57,7 @@ fn with_the_day_first_no_text_of_the_session_is_read_otherwise() {
     assert_eq!(node.run("SELECT to_date('01/04/2026', 'DD/MM/YYYY') FROM old"), "2026-04-01");
     node.run("CREATE VIEW texts AS SELECT written FROM t; CREATE CAPTURE n AS SELECT count(*) FROM t ALLOW (ALL)");
     assert_eq!(node.run("SELECT CAST('2026-04-01' AS date), 'x' AS date FROM old"), "2026-04-01|x");
+    assert_eq!(node.run("SELECT computed + interval '1 day' AS date FROM old"), "2026-01-05 00:00:00");
     let statements = Some("DELETE FROM t WHERE written::date < day".into());
     let bound = node.client.run_bound("SELECT * FROM what_if('n', $1)", &[statements]).unwrap();
     assert_eq!(bound.unwrap_err().code, "0A000");

@@ -122,4 +122,6 @@ fn each_statement_of_a_scenario_reads_a_binary_parameter_as_its_own_type() {
     let noon = (12 * 3_600_000_000_i64).to_be_bytes();
     let messages = [parse("", sql, &[]), bind("", "", true, &[Some(&noon)]), execute("", 0), sync()];
     crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n2"]);
+    let zoned = sql.replace("at > $1", "at::timestamptz > $1");
+    assert_eq!(service.connect(0).unwrap().parameter_types(&zoned).unwrap(), Some(vec![1114]));
 }
