@@ -5,6 +5,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be wrong
 
 - After an integer column became `numeric`, a statement's question gave 2000 where a plain subquery gave 1800. The question has today's type, and the subquery the capture's.
+- An accepted capture's old terms may still meet new time-zone rules: in a `SELECT` that takes its zones from rows, around a question in `FROM`, or beside a newer capture.
 - A sweep with no points does not check a statement's question.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
 - A scenario's outer join can insert NULL into a `NOT NULL` column that is newer than its capture.

@@ -1,8 +1,8 @@
 """A capture's statement still fails on today's table if a question comes after it.
 
-Promise: 14 and 15. journal/bugs/statement_before_a_question_fails_on_todays_rows.md says mended.
-What happens: with a plain subquery all are answered. With a question they get 22012 from today's rows, 42702 after a
-column is widened, 42703 after one is dropped, and 42P01 after the table is.
+Promise: docs/sql.md: a question in a statement is like any subquery there.
+What happens: with a plain subquery all are answered. With a question they get 42702 after a column is widened, 42703
+after one is dropped, and 42P01 after the table is. The first case is mended.
 Cause: capture/src/ask/question.rs, statements_for_tables does not count a capture that only a question reads. And in
 Database::apply a statement that is_as_captured is still bound by today's columns (check_places).
 """
