@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 931 are mended, and 56 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 932 are mended, and 56 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -783,6 +783,7 @@ Each has a page: how it showed, its cause, its fix and its test. 931 are mended,
 | [A scenario waits over 4 s for a silent node, behind the making of its baseline](scenario_waits_behind_a_baseline_for_a_silent_node.md) | A shard whose holder lags may be computed twice. |
 | [A scenario on a capture that was being changed waited up to 4.4 s when the catalog's leader was lost](scenario_waits_for_the_catalogs_new_leader.md) | One call to each voter for each 0.4 s that a transaction takes, up to five. While no leader answers, up to 40 in a search, which large clusters spread over more time. |
 | [A declared scenario with a subquery waited 8 s for two silent nodes](scenario_with_subquery_waits_for_a_silent_node.md) | A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to three times. |
+| [A schedule stops if its node steps aside during a refresh, and its table keeps being written](schedule_stops_behind_a_limping_nodes_refresh.md) | A statement that writes to a scheduled capture through a limping node may have to start again. |
 | [Each scrape of `/metrics` made every node list its segments](scrapes_make_every_node_list_its_segments.md) | Three metrics may be 5 s old. One new request, without which a node asks as before. |
 | [On three nodes in three zones, the loss of one has every query that shuffles refused, after 50 s](shuffle_is_refused_on_three_nodes_with_one_down.md) |  |
 | [On a busy cluster, a shuffle could be refused for two full disks](shuffle_refused_for_full_disks_on_a_busy_cluster.md) |  |

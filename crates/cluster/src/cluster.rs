@@ -322,7 +322,7 @@ impl Cluster {
         view.map.holders(shard).iter().filter(is_up).position(|node| Some(*node) == view.me)
     }
 
-    /// Whether a write to the name is under way, by the catalog itself. One of an ailing node may never end, and does not count.
+    /// Whether a write to the name is under way, by the catalog itself. One of a node that ails or limps may never end, and does not count.
     pub async fn is_being_written(&self, name: &str) -> Result<bool> {
         let view = self.timed(self.node.catalog.refresh()).await?;
         Ok(Pending::of_well_nodes(&view).names.contains(name))

@@ -23,9 +23,11 @@ impl Pending {
         Pending::coordinated_by(state, |_| true)
     }
 
-    /// Without the writes of ailing nodes, which may never end.
+    /// Without the writes of nodes that ail or limp, which may never end.
     pub(crate) fn of_well_nodes(view: &View) -> Pending {
-        Pending::coordinated_by(&view.state, |address| view.map.member_at(address).is_none_or(|node| !node.is_ailing))
+        Pending::coordinated_by(&view.state, |address| {
+            view.map.member_at(address).is_none_or(|node| !node.is_ailing && !node.is_limping)
+        })
     }
 
     /// Only the running writes of the nodes whose addresses count, and all that is proposed.

@@ -100,4 +100,8 @@ async fn a_write_that_is_stuck_on_a_stalled_disk_is_pending_but_not_worth_waitin
         assert!(Pending::of(&view.state).names.contains("scheduled"));
         assert_eq!(Pending::of_well_nodes(&view).names.is_empty(), is_stalled);
     }
+    world.serving(4).unwrap().catalog.set_fitness(record::Fitness::Limping);
+    sleep(Duration::from_secs(10)).await;
+    let view = world.serving(0).unwrap().catalog.refresh().await.unwrap();
+    assert!(Pending::of(&view.state).names.contains("scheduled") && Pending::of_well_nodes(&view).names.is_empty());
 }
