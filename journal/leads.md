@@ -4,6 +4,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
+- If a node dies just after it has restored a backup of an earlier version, `migrate::finish_restored` is left to the controller. Views and scenarios may be used before that.
 - After an integer column became `numeric`, a statement's question gave 2000 where a plain subquery gave 1800. The question has today's type, and the subquery the capture's.
 - An accepted capture's old terms may still meet new time-zone rules: in a `SELECT` that takes its zones from rows, around a question in `FROM`, or beside a newer capture.
 - A sweep with no points does not check a statement's question.
@@ -28,4 +29,5 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - A view with a list of names over `answer('TABLE l')`, once a column of `l` is renamed. Version 0.4 answered.
 - `DROP COLUMN … CASCADE`, if a view has the column in `RANGE 1 PRECEDING` or `substring(g FROM x FOR 2)`.
 - After the upgrade from 0.4, a sound view with a list of names over a `COMPARE` of a `DISTINCT` capture.
+- Open transactions, after a `cluster recover --etcd` of a catalog that was sound: it always raises the epoch.
 - A `REVOKE` or `DROP` of a restored table: `RESTORE` does not check the bounds on definitions and on a table's captures, which the new cluster's catalog may have lower.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 932 are mended, and 56 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 932 are mended, and 57 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -25,6 +25,7 @@ Each has a page: how it showed, its cause, its fix and its test. 932 are mended,
 | [A purge that a backup fell into is never finished, if the restoring node dies during its commit](restored_purge_is_lost_with_the_restoring_node.md) | security |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
+| [If a firewall closes one node's `--peer` port, every write on the others takes over ten seconds](every_write_waits_for_a_closed_peer_port.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |

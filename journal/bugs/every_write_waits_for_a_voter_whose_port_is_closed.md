@@ -10,6 +10,6 @@ Found by: a tester (a model) of the mends of the cluster
 
 **Fix.** Such a voter does vote, so it keeps its seat. A writer that gets no answer from it [asks it through other nodes](../who-can-do-the-job.md).
 
-**Test.** `no_write_waits_for_voters_behind_closed_ports_or_cut_links` in `simulation/voting.rs`.
+**Test.** `no_write_waits_for_voters_behind_closed_ports_or_cut_links` in `simulation/voting.rs`. `bugs/timed/every_write_waits_for_a_voter_whose_port_is_closed.py` has real processes.
 
 **Cost.** A voter that takes over 150 ms gets up to five more reads for each look at the voters.

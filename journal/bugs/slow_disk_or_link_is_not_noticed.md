@@ -10,6 +10,6 @@ Found by: not recorded
 
 **Fix.** A node also limps if its disk is slow, is not busy, and its neighbours' are prompt (`disk/pace.rs`). Links have pages of their own: [lossy ones](writes_crawl_beside_a_lossy_zone.md), and [the others](writes_crawl_beside_a_mild_loss.md), which are open.
 
-**Test.** `a_node_with_a_slow_disk_steps_aside_unless_all_have_one` in `simulation/stepping_aside.rs`, and `neither_a_busy_disk_nor_one_that_hesitates_is_slow`.
+**Test.** `a_node_with_a_slow_disk_steps_aside_unless_all_have_one` in `simulation/stepping_aside.rs`, and `neither_a_busy_disk_nor_one_that_hesitates_is_slow`. `bugs/timed/slow_disk_or_link_is_not_noticed.py` has real processes.
 
 **Cost.** A disk that another program keeps busy can pass for slow, as can any busy one on a system without `/proc/self/io`. One that still moves a megabyte a second passes for busy.

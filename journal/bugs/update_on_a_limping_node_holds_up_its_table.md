@@ -10,6 +10,6 @@ Found by: a tester (a model) of the mends of the cluster
 
 **Fix.** Both are asked for through `Cluster::ask_to_wait`, which a node that has stepped aside does not send.
 
-**Test.** `a_node_that_has_stepped_aside_reserves_nothing` in `tables/src/turns.rs` holds that function. No test has a limping node claim precedence.
+**Test.** `a_node_that_has_stepped_aside_reserves_nothing` in `tables/src/turns.rs` holds that function. `bugs/timed/update_on_a_limping_node_holds_up_its_table.py` has real processes.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by: a tester (a model) of the mends of the cluster
 
 **Fix.** Where both ends have found the loss, [the zone whose name sorts later steps aside](../who-can-do-the-job.md). [A milder loss](writes_crawl_beside_a_mild_loss.md) is still not noticed.
 
-**Test.** `of_two_zones_with_lossy_links_between_them_one_steps_aside` in `simulation/stepping_aside.rs`, and `a_zone_takes_no_blame_for_neighbours_that_are_only_slow_to_answer`.
+**Test.** `of_two_zones_with_lossy_links_between_them_one_steps_aside` in `simulation/stepping_aside.rs`, and `a_zone_takes_no_blame_for_neighbours_that_are_only_slow_to_answer`. `bugs/timed/writes_crawl_between_two_lossy_zones.py` has real processes.
 
 **Cost.** Links between two zones that are saturated for long can pass for lossy.

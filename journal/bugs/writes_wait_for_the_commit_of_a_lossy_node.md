@@ -10,6 +10,6 @@ Found by: a tester (a model) of the mends of the cluster
 
 **Fix.** A node that has stepped aside reserves nothing.
 
-**Test.** `a_node_that_has_stepped_aside_reserves_nothing` in `tables/src/turns.rs`.
+**Test.** `a_node_that_has_stepped_aside_reserves_nothing` in `tables/src/turns.rs`. `bugs/timed/writes_wait_for_the_commit_of_a_lossy_node.py` has real processes.
 
 **Cost.** A write through a limping node can keep losing to other nodes' writes to its table, and then gets `40001`.
