@@ -7,6 +7,9 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - If a node dies just after it has restored a backup of an earlier version, `migrate::finish_restored` is left to the controller. Views and scenarios may be used before that.
 - After an integer column became `numeric`, a statement's question gave 2000 where a plain subquery gave 1800. The question has today's type, and the subquery the capture's.
 - An accepted capture's old terms may still meet new time-zone rules: in a `SELECT` that takes its zones from rows, around a question in `FROM`, or beside a newer capture.
+- Through a view, `COMPARE STEPWISE` and `SHAPLEY` show a further space before a statement's `what_if()`, which `Rewritten::of_spans` puts there. So `random_questions` fails on seed 5000, though its figures agree.
+- `SEEK` on a `real` keeps six digits, so 1234543 is called exact at 1234540.
+- The watchdog starts before the folder is claimed, so it might probe another cluster's folder.
 - A sweep with no points does not check a statement's question.
 - A group's key or `min` of floats can be `0` in one answer of a capture and `-0` in the next.
 - A scenario's outer join can insert NULL into a `NOT NULL` column that is newer than its capture.

@@ -8,7 +8,7 @@ Found by: a tester (a model) of clients
 
 **Cause.** The statements were bound at one point, and in the `SELECT` the first point decided.
 
-**Fix.** Both are bound at a point of each type, and a parameter gets the type that holds them all.
+**Fix.** Both are bound at a point of each type, and a parameter gets the type that holds them all. So no fraction is dropped, but [it may be refused](sweep_refuses_the_fraction_that_it_described.md), as in one of the two sweeps that showed this.
 
 **Test.** `questions::a_parameter_beside_an_input_has_a_type_for_all_points`.
 
