@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 932 are mended, and 59 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 934 are mended, and 59 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -369,6 +369,7 @@ Each has a page: how it showed, its cause, its fix and its test. 932 are mended,
 | [A portal that writes looked up its names when it was executed, not when it was bound](portal_that_writes_finds_its_tables_late.md) | That refusal, where PostgreSQL writes to the first table. A table that is dropped and made again in between is written to, where PostgreSQL refuses the `DROP`. With a search path or temporary tables, a `Bind` whose `Execute` has not arrived parses the statement once more. |
 | [A prepared statement's parameter changed its type along with the column beside it](prepared_parameter_changes_its_type.md) |  |
 | [A prepared `SELECT *` goes on answering after its columns have changed places](prepared_statement_swaps_its_columns.md) |  |
+| [`has_table_privilege()` and its kin fold a role's name](privilege_functions_fold_a_roles_name.md) |  |
 | [PURGE turned a capture to the view that had taken a name](purge_follows_a_renamed_view.md) | A view that was replaced reaches a capture only by `REFRESH CAPTURE`. An optional field in a capture's entry holds the views' queries. An earlier version noted none, so its capture over views gets `WI004` once a table of it is altered, until it is refreshed. |
 | [`PURGE` turned a capture to a view that had taken its table's name](purge_follows_a_view_in_the_tables_place.md) | `WI004` until the capture is refreshed, also if the view in a table's place lists all its columns, or if a view was made again after a harmless rename or drop of a column. |
 | [PURGE of a temporary table succeeded, and left its deleted rows on the disk](purge_leaves_a_temporary_tables_rows.md) | The error also comes if the unused file was another temporary table's. |
@@ -970,6 +971,7 @@ Each has a page: how it showed, its cause, its fix and its test. 932 are mended,
 | [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | A large shuffle makes more and smaller segments on a small node. |
+| [A slow upload over HTTP keeps the room of its long statements](slow_upload_does_not_give_way_to_a_long_statement.md) |  |
 | [Four rare requests on `pg_catalog` were refused by the fixes of others](small_new_refusals.md) | A misspelt name in those schemas is NULL too. [Two other new refusals](harmless_changes_are_taken_for_conflicts.md) stay. |
 | [A join under `ORDER BY` and `LIMIT` failed on an unread column in a row that PostgreSQL does not reach](sorted_join_under_a_limit_fails_on_an_unread_column.md) | Where PostgreSQL does sort such a join, the unread column raises no error, as in version 0.2.2. |
 | [pandas' categories, UUIDs, and a pattern beside a lake table were refused](sound_parquet_files_and_patterns_are_refused.md) |  |

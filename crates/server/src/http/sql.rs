@@ -105,7 +105,7 @@ pub async fn copy(
                 sql = tokio::time::timeout(SIGN_IN_TIMEOUT, take_text(&mut chunks, sql_bytes)) => sql.map_err(malformed)??,
                 error = reservation.wanted_back() => return Err(error.into()),
             };
-            (Request { sql, ..Request::default() }, Some(reservation))
+            (Request { sql, ..Request::default() }, Some(reservation.giving_way(&conversation.backend.canceller)))
         }
         Err(_) => (Query::try_from_uri(&uri).map_err(malformed)?.0, None),
     };
@@ -306,7 +306,7 @@ impl Exchange<'_> {
 /// Gives the count of rows. A body that breaks off or stalls loads nothing.
 async fn load(mut copy: CopyIn, chunks: &mut BodyDataStream) -> Result<u64> {
     loop {
-        let chunk = tokio::time::timeout(SIGN_IN_TIMEOUT, chunks.try_next()).await;
+        let chunk = tokio::time::timeout(SIGN_IN_TIMEOUT, scheduler::await_client(chunks.try_next())).await;
         match chunk.map_err(malformed)?.map_err(malformed)? {
             Some(chunk) => copy.write(chunk).await?,
             None => return copy.finish().await,

@@ -118,11 +118,14 @@ fn an_owner_needs_usage_of_the_schema_to_name_what_is_in_it() {
 fn roles_and_privileges_are_listed_as_in_postgresql() {
     let mut both = Both::start();
     both.execute("GRANT staff TO bob WITH ADMIN OPTION; CREATE TABLE t (a integer, b integer)");
+    both.execute(r#"CREATE ROLE "Ann"; CREATE ROLE "a@b.c""#);
     both.execute("GRANT SELECT ON t TO staff; GRANT INSERT, DELETE ON t TO PUBLIC; GRANT UPDATE ON t TO cy");
     for role in ROLES {
         both.execute(&format!("SET ROLE {role}"));
         for query in [
             "pg_has_role('staff', 'MEMBER WITH ADMIN OPTION'), pg_has_role('staff', 'usage with grant option, member')",
+            "has_table_privilege('Ann', 't', 'SELECT'), pg_has_role('Ann', 'staff', 'MEMBER'), pg_has_role('a@b.c', 'USAGE')",
+            "has_table_privilege(oid, 't', 'SELECT'), pg_has_role(oid::regrole, oid, 'USAGE') FROM pg_roles WHERE rolname = 'Ann'",
             "role_name, 0 FROM information_schema.enabled_roles",
             "* FROM information_schema.applicable_roles",
             "* FROM information_schema.administrable_role_authorizations",
