@@ -9,7 +9,9 @@ Cause: the controller resigns only once its watchdog has counted some 17 s. Befo
 after an error, and a stalled disk gives none. The node keeps its lease, so the next controller sees no orphan.
 Control: the same with another voter's store stalled.
 """
-import os, subprocess, time
+import os
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 import lab
 
