@@ -7,7 +7,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - If a node dies just after it has restored a backup of an earlier version, `migrate::finish_restored` is left to the controller. Views and scenarios may be used before that.
 - After an integer column became `numeric`, a statement's question gave 2000 where a plain subquery gave 1800. The question has today's type, and the subquery the capture's.
 - An accepted capture's old terms may still meet new time-zone rules: in a `SELECT` that takes its zones from rows, around a question in `FROM`, or beside a newer capture.
-- Through a view, `COMPARE STEPWISE` and `SHAPLEY` show a further space before a statement's `what_if()`, which `Rewritten::of_spans` puts there. So `random_questions` fails on seed 5000, though its figures agree.
 - `SEEK` on a `real` keeps six digits, so 1234543 is called exact at 1234540.
 - The watchdog starts before the folder is claimed, so it might probe another cluster's folder.
 - A sweep with no points does not check a statement's question.
@@ -18,6 +17,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - `COMMIT AND CHAIN` or `ROLLBACK AND CHAIN` after a failure keeps `READ ONLY`.
 - A view over `answer('TABLE l')` goes by the columns' names, so it shows the other once two of them swap their names.
 - `relaxed_sql` shows `"as stored"(…)` for a view whose table has lost a column.
+- A `GRANT` can combine the options of several roles, where PostgreSQL picks one.
 
 ## Could hang or starve
 
@@ -34,3 +34,5 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - After the upgrade from 0.4, a sound view with a list of names over a `COMPARE` of a `DISTINCT` capture.
 - Open transactions, after a `cluster recover --etcd` of a catalog that was sound: it always raises the epoch.
 - A `REVOKE` or `DROP` of a restored table: `RESTORE` does not check the bounds on definitions and on a table's captures, which the new cluster's catalog may have lower.
+- A Delta table with two broken checkpoints, or a broken one after one of several parts.
+- An upload with `sql_bytes` over 2 MiB and a large body, with a broken pipe in the place of its error.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 934 are mended, and 59 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 935 are mended, and 60 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -24,6 +24,7 @@ Each has a page: how it showed, its cause, its fix and its test. 934 are mended,
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [A `PURGE` that the controller takes over just as its disk stalls is not finished](purge_taken_over_as_the_disk_stalls_is_not_finished.md) | security |
 | [A purge that a backup fell into is never finished, if the restoring node dies during its commit](restored_purge_is_lost_with_the_restoring_node.md) | security |
+| [A backup waits minutes for a node that loses S3 while it copies](backup_waits_for_a_node_that_loses_s3_midway.md) | faults |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [If a firewall closes one node's `--peer` port, every write on the others takes over ten seconds](every_write_waits_for_a_closed_peer_port.md) | faults |
@@ -509,6 +510,7 @@ Each has a page: how it showed, its cause, its fix and its test. 934 are mended,
 | [A view read other columns once its capture had been replaced](view_misreads_a_replaced_capture.md) | An optional field in a view's record. A view that an earlier version made lacks it until it is made again. |
 | [A view of `answer()`, or of `what_if()` in rarer spellings, swaps columns once its capture is replaced](view_of_answer_or_dollar_quoted_what_if_still_swaps_columns.md) |  |
 | [A view of `what_if()` shows one column under another's name once its capture is replaced](view_of_what_if_swaps_columns_when_its_capture_is_replaced.md) |  |
+| [A view of `COMPARE STEPWISE` shows a statement with one space more](view_shows_a_statement_with_another_space.md) |  |
 | [A view with a list of names over `TABLE what_if(…)` swaps its columns](view_with_names_over_table_what_if_swaps_columns.md) |  |
 | [After a reload, a view's change missed a capture that has the table by an earlier name](views_change_misses_a_renamed_capture.md) | That holds for any such view of several relations, whether or not it reads that capture. |
 | [A view's `INSERT` without a list filled other columns after a reload](views_insert_fills_other_columns.md) |  |

@@ -80,9 +80,8 @@ impl AsStored {
             (Token::Word(word), Token::RParen) if word.value == FUNCTION => Some(end(at - 2)?..end(at + 1)?),
             _ => None,
         };
-        let mut spans = Vec::from_iter((2..tokens.len()).filter_map(added));
-        spans.dedup_by(|next, before| next.start < before.end);
-        Rewritten::of_spans(text, spans.into_iter().map(|span| (span, String::new())).collect()).text
+        let spans = Vec::from_iter((2..tokens.len()).filter_map(added));
+        text.chars().zip(1..).filter(|(_, at)| !spans.iter().any(|span| span.contains(at))).map(|it| it.0).collect()
     }
 
     /// What [`AsStored::around`] was given, if it has made this subquery.
@@ -146,5 +145,17 @@ impl Rewritten {
         }
         parts.sort_by_key(|(span, _)| (span.start, span.end));
         Rewritten::of_spans(original, parts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_text_is_shown_as_it_was_written() {
+        let stored = AsStored { holder: (Kind::View, "v".into()), relation: None, columns: vec![("é)".into(), None)] };
+        let text = |item: &str| format!("SELECT 'é' FROM {item} w");
+        assert_eq!(AsStored::plainly_in(&text(&stored.around("what_if('s')"))), text("what_if('s')"));
     }
 }
