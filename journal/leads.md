@@ -4,6 +4,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
+- Under `DateStyle DMY`, `'{01\,04\,2026}'` and `to_date('01/04/2026' AT TIME ZONE ('UTC') || '', …)` differ from PostgreSQL beside a view.
 - If a node dies just after it has restored a backup of an earlier version, `migrate::finish_restored` is left to the controller. Views and scenarios may be used before that.
 - After an integer column became `numeric`, a statement's question gave 2000 where a plain subquery gave 1800. The question has today's type, and the subquery the capture's.
 - An accepted capture's old terms may still meet new time-zone rules: in a `SELECT` that takes its zones from rows, around a question in `FROM`, or beside a newer capture.
@@ -27,6 +28,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be refused
 
+- A change with `((k*v > 0 AND v = 1) OR (k*v > 0 AND v = 2)) AND 8/(k*v) > 1`, since [a guard that can fail stays inside its `OR`](bugs/shared_division_leaves_its_guard_behind_in_the_or.md).
 - `DROP ROLE a, b`, since one commit cannot remove several accounts.
 - `ALTER TABLE … SET SCHEMA` to its own schema; `E'\xc3\xa9'`; a whole `BACKUP`, if one node has the folder mounted read-only.
 - A view with a list of names over `answer('TABLE l')`, once a column of `l` is renamed. Version 0.4 answered.

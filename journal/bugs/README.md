@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 935 are mended, and 60 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 935 are mended, and 71 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -9,6 +9,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 |---|---|
 | [Giving a side up can leave a table from before the cut unreadable](giving_a_side_up_loses_files_that_it_had_replaced.md) | lost |
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
+| [Under `DateStyle DMY`, a cast of a text that ends in an interval has the month first](day_first_cast_that_ends_in_an_interval_has_the_month_first.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
 | [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
@@ -16,6 +17,9 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
+| [A role named `"10"` takes the administrator's place in `has_table_privilege`](role_named_10_takes_the_administrators_place_in_the_catalog.md) | wrong |
+| [A statement's error is lost beside a sweep that has no points](statements_error_is_lost_beside_a_sweep_without_points.md) | wrong |
+| [The upgrade from 0.4 shifts the columns of a `COMPARE` whose capture has a namesake in another schema](upgrade_shifts_a_compare_whose_capture_has_a_namesake.md) | wrong |
 | [An inner join on a coarse key and a computed one takes time by the square of its rows](inner_join_on_a_computed_key_is_quadratic.md) | crash |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [A node can be resident above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
@@ -23,6 +27,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [A `PURGE` that the controller takes over just as its disk stalls is not finished](purge_taken_over_as_the_disk_stalls_is_not_finished.md) | security |
+| [Under `ALLOW (ALL)`, a grantee may still set an id that orders rows, and so read one customer's values](rank_beside_a_groups_key_singles_out_a_customer.md) | security |
 | [A purge that a backup fell into is never finished, if the restoring node dies during its commit](restored_purge_is_lost_with_the_restoring_node.md) | security |
 | [A backup waits minutes for a node that loses S3 while it copies](backup_waits_for_a_node_that_loses_s3_midway.md) | faults |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
@@ -43,19 +48,24 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [Writes are slow beside a node that loses only a few packets, or has a slow link](writes_crawl_beside_a_mild_loss.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
+| [Under `ALLOW (ALL)`, a capture still fails on a row that a `WITH` query leaves out](capture_that_allows_all_still_lacks_its_fence.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [A condition on a computed key enters a `MATERIALIZED` query, and fails below its join](condition_on_a_numeric_key_enters_a_materialized_query.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
 | [A `MERGE` of 600,000 short rows gets `53200` on 512 MiB](large_merge_is_refused_for_memory.md) | refused |
+| [Large questions in a scenario's statements are asked again and again, until it is refused](large_questions_are_asked_again_until_the_scenario_is_refused.md) | refused |
 | [A large `LIMIT` over a `UNION ALL` runs out of memory](limit_over_a_large_union_runs_out_of_memory.md) | refused |
 | [A long text on the way to a result is refused if the query has it twice](long_text_that_is_written_twice_is_refused.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
+| [A second change of a table's columns stops the `PURGE` of a capture over its view](second_change_of_columns_stops_a_purge_over_a_view.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [A capture's statement is refused before a question, once its column or table has changed](statement_before_a_question_still_meets_todays_table.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
 | [A sweep describes its parameter as numeric, and then refuses a fraction for it](sweep_refuses_the_fraction_that_it_described.md) | refused |
+| [The upgrade from 0.4 refuses a sound `COMPARE BY` beside an unrelated list of names](upgrade_refuses_a_compare_by_beside_a_values_list.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
+| [A view that `DROP COLUMN … CASCADE` spares may not be readable by a write or a scenario](view_that_cascade_spares_can_only_be_selected.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
@@ -66,6 +76,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [Writes wait a second or two when a voter limps](writes_wait_for_a_limping_voter.md) | slow |
 | [A write waits 12 to 19 s when voters are paused](writes_wait_for_successors_of_paused_voters.md) | slow |
 | [The fuzzer's judge reports a right answer at seed 21300152](fuzzers_judge_takes_an_unused_views_table_for_captured.md) | checks |
+| [A test of a power cut once waited in vain for the cluster to ask for a recovery](test_of_a_power_cut_once_waited_in_vain.md) | checks |
 | [The fuzzer's seed 16 has timed out twice under load, and a test of the migration once](tests_have_timed_out_under_load.md) | checks |
 
 ## Mended: lost data

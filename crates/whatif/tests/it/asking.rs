@@ -35,9 +35,17 @@ fn await_request(service: &Service, node: usize, words: &str) -> Result<String> 
 
 /// The operator's step after a cold start without some voter. The node, whose peer address is `via`, has to ask for it.
 pub fn recover_on_request(service: &Service, via: &str) -> Result<()> {
+    recover_on_request_unless(service, via, || false)
+}
+
+/// The same, unless it turns out first that the cluster needs no operator.
+pub fn recover_on_request_unless(service: &Service, via: &str, is_needless: impl Fn() -> bool) -> Result<()> {
     let requests = || service.log().matches(&format!("whatif cluster recover --via {via}")).count();
     let earlier = requests();
-    await_some(|| (requests() > earlier).then_some(()))?;
+    await_some(|| (requests() > earlier || is_needless()).then_some(()))?;
+    if is_needless() {
+        return Ok(());
+    }
     let said = order(service, "recover", via)?;
     ensure!(said.contains("It has every change"), "{said}");
     Ok(())
