@@ -29,6 +29,18 @@ The same for e664c956, which has the shares of the cores and the watch on links,
 
 The ranges are apart for the slowest tenth of all and for tariffs, each about 15% lower. Neither was profiled.
 
+The same for bae3762e, which asks questions at their places, with seed 7302:
+
+| | b1025e53 | bae3762e |
+|---|---|---|
+| All, median | 77.5, 72.4, 81.0 | 91.8, 73.7, 75.2 |
+| All, slowest tenth | 7.9, 9.1, 8.8 | 8.9, 8.8, 8.2 |
+| Larkspur, median | 154, 138, 152 | 154, 154, 138 |
+| cliffs, median | 50, 59, 52 | 53, 46, 54 |
+| tariffs, median | 64, 56, 47 | 51, 53, 54 |
+
+Here all ranges overlap.
+
 ## After 0.2
 
 Version 0.2 (014bd24, old) against cb966b7 (new), on Larkspur's captures and scenarios. Later commits were not measured.

@@ -4,6 +4,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
+- [One binary parameter that a scenario uses as a `date` and as a `timestamptz`](bugs/shared_date_parameter_moves_back_a_day.md) can pick other rows than PostgreSQL's two, for a client outside UTC.
 - Under `DateStyle DMY`, `'{01\,04\,2026}'` and `to_date('01/04/2026' AT TIME ZONE ('UTC') || '', …)` differ from PostgreSQL beside a view.
 - If a node dies just after it has restored a backup of an earlier version, `migrate::finish_restored` is left to the controller. Views and scenarios may be used before that.
 - After an integer column became `numeric`, a statement's question gave 2000 where a plain subquery gave 1800. The question has today's type, and the subquery the capture's.
@@ -16,7 +17,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - In `COPY`'s text format under `NULL ''`, a lone final backslash gives `''` and not NULL.
 - Once Delta has widened a float to a double, 0.1 is 0.1 as a partition's value, and 0.10000000149 in a file.
 - `COMMIT AND CHAIN` or `ROLLBACK AND CHAIN` after a failure keeps `READ ONLY`.
-- A view over `answer('TABLE l')` goes by the columns' names, so it shows the other once two of them swap their names.
 - `relaxed_sql` shows `"as stored"(…)` for a view whose table has lost a column.
 - A `GRANT` can combine the options of several roles, where PostgreSQL picks one.
 
@@ -31,7 +31,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - A change with `((k*v > 0 AND v = 1) OR (k*v > 0 AND v = 2)) AND 8/(k*v) > 1`, since [a guard that can fail stays inside its `OR`](bugs/shared_division_leaves_its_guard_behind_in_the_or.md).
 - `DROP ROLE a, b`, since one commit cannot remove several accounts.
 - `ALTER TABLE … SET SCHEMA` to its own schema; `E'\xc3\xa9'`; a whole `BACKUP`, if one node has the folder mounted read-only.
-- A view with a list of names over `answer('TABLE l')`, once a column of `l` is renamed. Version 0.4 answered.
 - `DROP COLUMN … CASCADE`, if a view has the column in `RANGE 1 PRECEDING` or `substring(g FROM x FOR 2)`.
 - After the upgrade from 0.4, a sound view with a list of names over a `COMPARE` of a `DISTINCT` capture.
 - Open transactions, after a `cluster recover --etcd` of a catalog that was sound: it always raises the epoch.

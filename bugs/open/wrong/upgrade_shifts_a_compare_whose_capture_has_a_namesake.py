@@ -31,7 +31,7 @@ def changes(others):
         cluster.kill(0, sig=signal.SIGTERM), cluster.program.clear(), cluster.start(0)
         assert cluster.wait(0)
         print(before, "->", after := [cluster.sql(0, text) for text in ASKED])
-    return any(now != then and not lab.failed(now) for then, now in zip(before, after))
+    return any(now != then and not lab.failed(now) for then, now in zip(before, after, strict=False))
 
 
 assert not changes([]), "the control fails"
