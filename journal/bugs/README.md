@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 935 are mended, and 73 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 935 are mended, and 74 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -39,6 +39,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [After a power cut that one voter does not survive, the cluster waits for an operator](power_cut_without_one_voter_takes_an_operator.md) | faults |
+| [Nothing stops a `PURGE` that waits for a restarted holder](purge_cannot_be_stopped_while_a_holder_reads.md) | faults |
 | [At four times the capacity of 26 nodes, some quotes get no reply within a minute](quotes_go_unanswered_in_the_overloaded_hour.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [After two losses under load, some scans are refused or wait over ten seconds](scans_back_up_during_repair.md) | faults |

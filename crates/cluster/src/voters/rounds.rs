@@ -170,7 +170,8 @@ impl<H: Host> Supervisor<H> {
                     self.start(process, Start::Found, None)?;
                 }
                 Action::Resume(id) => {
-                    tracing::info!("the catalog has no quorum, so this node's voter resumes from its disk");
+                    let voters = self.known.lock().membership.voters().count();
+                    tracing::info!(voters, "the catalog has no quorum, so this node's voter resumes from its disk");
                     self.start(process, Start::Resume, Some(id))?;
                 }
                 Action::Return(id) => {

@@ -270,7 +270,7 @@ fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<
                 fs::rename(backup, service.data(voter))?;
             }
         }
-        let resumptions = |service: &Service| service.log().matches("resumes from its disk").count();
+        let resumptions = |service: &Service| service.log().matches(r#"resumes from its disk","voters":6"#).count();
         let earlier = resumptions(&service);
         [voters[0], voters[1], voters[4]].into_iter().try_for_each(|node| service.restart(node))?;
         std::thread::sleep(Duration::from_secs(4));
@@ -278,7 +278,7 @@ fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<
         later.into_iter().try_for_each(|node| service.restart(node))?;
         if is_wiped.contains(&true) {
             // The paused voter's successor may have just got its vote. Four of six voters can prove that one lost disk hides nothing.
-            let has_proof = || !is_wiped[0] && resumptions(&service) == earlier + 4;
+            let has_proof = || !is_wiped[0] && resumptions(&service) >= earlier + 4;
             crate::asking::recover_on_request_unless(&service, &via, has_proof)?;
         }
         assert_eq!(factors(&service, 0..7, "total")?, [Some(factor)]);
