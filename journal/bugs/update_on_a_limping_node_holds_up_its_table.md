@@ -12,4 +12,4 @@ Found by: a tester (a model) of the mends of the cluster
 
 **Test.** `a_node_that_has_stepped_aside_reserves_nothing` in `tables/src/turns.rs` holds that function. `bugs/timed/update_on_a_limping_node_holds_up_its_table.py` has real processes.
 
-**Cost.** None.
+**Cost.** The limping node's own update of a busy table took 138 s.
