@@ -4,7 +4,7 @@ State: open
 Class: checks
 Found by: a run of the tests
 
-**How it showed.** `everything_returns_after_a_power_cut_with_two_disks_old_or_wiped` failed once with "it never happens", on a busy machine. Thirty further runs passed.
+**How it showed.** `everything_returns_after_a_power_cut_with_two_disks_old_or_wiped` failed once with "it never happens", on a busy machine. Forty further runs passed.
 
 **Cause.** Not proved. The logs of other runs show that the paused voter's successor joins just before the power is cut. If it has its vote by then, there are six voters, and by [the rule](../cold-start.md) one lost disk needs no operator.
 

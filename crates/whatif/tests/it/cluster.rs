@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bench::{Connection, Service};
 
 use crate::WHATIF;
-use crate::asking::recover_on_request;
+use crate::asking::recover_on_request_unless;
 
 const COPIES_TRIED_MAX: usize = 5;
 const NODES: usize = 12;
@@ -279,7 +279,7 @@ fn everything_returns_after_a_power_cut_with_two_disks_old_or_wiped() -> Result<
         if is_wiped.contains(&true) {
             // The paused voter's successor may have just got its vote. Four of six voters can prove that one lost disk hides nothing.
             let has_proof = || !is_wiped[0] && resumptions(&service) >= earlier + 4;
-            crate::asking::recover_on_request_unless(&service, &via, has_proof)?;
+            recover_on_request_unless(&service, &via, has_proof)?;
         }
         assert_eq!(factors(&service, 0..7, "total")?, [Some(factor)]);
         await_health(&service, 6)?;
