@@ -829,7 +829,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [One failed read of `voter/membership` on every node keeps a cluster down, without a word](unread_membership_keeps_a_cluster_from_starting.md) |  |
 | [A version that a transaction held and had yet to read was neither repaired nor counted](unread_version_is_not_repaired.md) | A node reads manifests that its transactions may never need. While it holds one that is lost, each pass and audit takes a second longer. |
 | [A manifest whose copies gave read errors was called lost](unreadable_manifest_is_called_lost.md) | A new request. An older node refuses it, so nothing is called lost until all are upgraded. A manifest whose last file can never be read again stops listings and `DROP`, on a lone node too, until an operator deletes that file. |
-| [A limping node's `UPDATE` holds up that table's writes on all nodes](update_on_a_limping_node_holds_up_its_table.md) |  |
+| [A limping node's `UPDATE` holds up that table's writes on all nodes](update_on_a_limping_node_holds_up_its_table.md) | The limping node's own update of a busy table took 138 s. |
 | [Nodes that were upgraded together logged that their sound catalog is damaged](upgrade_logs_that_the_catalog_is_damaged.md) |  |
 | [On six nodes with one dead, a voter that is retired never leaves, and nothing says what it waits for](voter_never_retires_beside_a_dead_node.md) | The catalog then has four voters until a node comes, as health shows. |
 | [A voter whose own file system stalls counts as sound](voter_on_a_stalled_file_system_counts_as_sound.md) |  |
