@@ -21,6 +21,8 @@ use crate::tokens::{raw_tokens, start};
 use crate::{Kind, Mention, Rewritten, parse, quote, quote_relation, string_literal};
 
 const FUNCTION: &str = "as stored";
+/// Stands where a column has its type, and the renames follow it.
+const RENAMES: &str = "renames";
 const LOST: &str = "which has it no longer";
 const END: &str = " AS \"as stored\")";
 
@@ -28,6 +30,8 @@ const END: &str = " AS \"as stored\")";
 pub struct CallSite {
     /// An item of `FROM` that has its columns, and needs as little else as can be.
     pub sample: String,
+    /// Not so a question in parentheses.
+    pub has_strings: bool,
     pub(crate) span: Range<u32>,
 }
 
@@ -52,6 +56,8 @@ pub struct AsStored {
     pub relation: Option<String>,
     /// With their types, where those are known.
     pub columns: Vec<(String, Option<Type>)>,
+    /// The former and the present names of columns of the tables that the item's strings name. A `*` there gives the present ones.
+    pub renames: Vec<(String, String)>,
 }
 
 impl AsStored {
@@ -64,6 +70,8 @@ impl AsStored {
         let kind = self.holder.0.to_string();
         let columns = self.columns.iter().flat_map(|(name, ty)| [name.as_str(), ty.map_or("", Type::name)]);
         let texts = [&kind, &self.holder.1, self.relation.as_deref().unwrap_or_default()].into_iter().chain(columns);
+        let renames = self.renames.iter().flat_map(|(then, now)| [then.as_str(), now]);
+        let texts = texts.chain(["", RENAMES].into_iter().filter(|_| !self.renames.is_empty())).chain(renames);
         format!("(SELECT {}({}) FROM ", quote(FUNCTION), Vec::from_iter(texts.map(string_literal)).join(", "))
     }
 
@@ -102,12 +110,38 @@ impl AsStored {
         };
         let texts: Vec<_> = list.args.iter().map(text).collect::<Option<_>>()?;
         let [kind, name, relation, columns @ ..] = &texts[..] else { return None };
+        let mut pairs = columns.chunks_exact(2);
+        let columns = pairs.by_ref().take_while(|pair| pair[1] != RENAMES);
         let stored = AsStored {
             holder: ([Kind::View, Kind::Scenario].into_iter().find(|it| it.to_string() == *kind)?, name.clone()),
             relation: Some(relation.clone()).filter(|name| !name.is_empty()),
-            columns: columns.chunks_exact(2).map(|pair| (pair[0].clone(), parse::type_named(&pair[1]))).collect(),
+            columns: columns.map(|pair| (pair[0].clone(), parse::type_named(&pair[1]))).collect(),
+            renames: pairs.map(|pair| (pair[0].clone(), pair[1].clone())).collect(),
         };
         Some((stored, &item.relation))
+    }
+
+    /// The item's columns of `now`, each under its stored name if a rename has reached it.
+    ///
+    /// One that the item's string spells out keeps its name, and one that a `*` brings does not. Either keeps its order, which tells
+    /// two apart that have swapped their names.
+    pub(crate) fn before_renames<T: Clone>(&self, now: &[(String, T)]) -> Vec<(String, T)> {
+        let (mut former, mut next) = (vec![None; now.len()], 0);
+        for (name, _) in &self.columns {
+            // `COMPARE` adds an ending.
+            let ending = |then: &str| name.strip_prefix(then).filter(|rest| rest.is_empty() || rest.starts_with('_'));
+            let others =
+                Vec::from_iter(self.renames.iter().filter_map(|(then, now)| Some([now, ending(then)?].concat())));
+            let fits = |at: &usize| former[*at].is_none() && (now[*at].0 == *name || others.contains(&now[*at].0));
+            if let Some(at) = (next..now.len()).chain(0..next).find(fits) {
+                (former[at], next) = ((!others.is_empty()).then_some(name), next.max(at + 1));
+            }
+        }
+        let named = now.iter().zip(&former).filter_map(|((name, column), own)| {
+            let name = own.or((!former.contains(&Some(name))).then_some(name))?;
+            Some((name.clone(), column.clone()))
+        });
+        named.collect()
     }
 
     /// For whoever needs this column, which the item has no longer.
@@ -154,7 +188,12 @@ mod tests {
 
     #[test]
     fn a_text_is_shown_as_it_was_written() {
-        let stored = AsStored { holder: (Kind::View, "v".into()), relation: None, columns: vec![("é)".into(), None)] };
+        let stored = AsStored {
+            holder: (Kind::View, "v".into()),
+            relation: None,
+            columns: vec![("é)".into(), None)],
+            renames: vec![],
+        };
         let text = |item: &str| format!("SELECT 'é' FROM {item} w");
         assert_eq!(AsStored::plainly_in(&text(&stored.around("what_if('s')"))), text("what_if('s')"));
     }

@@ -1,7 +1,7 @@
 //! Views and named scenarios of earlier formats, which did not record the columns of their questions.
 //!
-//! They get those that the questions have at the upgrade. That takes the binder, so it comes after all else is converted. A `COMPARE`
-//! may have other columns than the earlier program gave it, and a view that could then show the wrong ones is refused.
+//! They get those that the earlier program would give at the upgrade. That takes the binder, so it comes after all else is converted.
+//! A `COMPARE` may find other keys today. Its columns are then found by their names, and one that is gone fails only whoever reads it.
 
 use cluster::Cluster;
 use exact::Result;
@@ -9,25 +9,29 @@ use futures::FutureExt;
 use language::{CallSite, Command, Statement, quote_with_schema};
 use tables::{Body, Calls, Describe, Entry, NamedScenario, Transaction, View};
 
-use crate::steps::comparisons::{may_go_by_place, refusal};
+use crate::steps::comparisons::{picks_by_place, refusal};
+use crate::{v1, v2};
 
-/// Its text as a statement, if that has questions which are not recorded.
-pub(crate) fn unrecorded(entry: &Entry) -> Option<String> {
-    let statement = match &entry.body {
-        Body::View(View { calls: None, refusal: None, query, .. }) => query.clone(),
-        Body::Scenario(NamedScenario { calls: None, text, .. }) => NamedScenario::statement(text),
+/// Its text as a statement and the format that it is from, if that has questions which are not recorded.
+pub(crate) fn unrecorded(entry: &Entry) -> Option<(String, u8)> {
+    let format = |calls: &Option<Calls>| match calls {
+        Some(calls) => calls.is_of_format_1.then_some(v1::FORMAT),
+        None => Some(v2::FORMAT),
+    };
+    let (format, statement) = match &entry.body {
+        Body::View(View { calls, refusal: None, query, .. }) => (format(calls)?, query.clone()),
+        Body::Scenario(NamedScenario { calls, text, .. }) => (format(calls)?, NamedScenario::statement(text)),
         _ => return None,
     };
-    CallSite::all_within(&statement).is_ok_and(|sites| !sites.is_empty()).then_some(statement)
+    CallSite::all_within(&statement).is_ok_and(|sites| !sites.is_empty()).then_some((statement, format))
 }
 
-/// `hiding_keys` are the views, and the captures that have a `DISTINCT`.
 pub(crate) async fn recorded(
     cluster: &Cluster,
     old: &Entry,
     statement: &str,
+    format: u8,
     describe: &Describe<'_>,
-    hiding_keys: &[&Entry],
 ) -> Result<Entry> {
     let as_meant = |question: String| {
         let describing = async move {
@@ -39,38 +43,24 @@ pub(crate) async fn recorded(
         describing.boxed()
     };
     let (mut entry, mut calls) = (old.clone(), Calls::of(statement, &as_meant).await?);
-    // Version 0.4 took no number for a key behind a `DISTINCT` or a question.
-    let text = View::as_written(statement).to_lowercase();
-    let words = Vec::from_iter(text.split(|it: char| !it.is_alphanumeric() && it != '_'));
-    let mut compared = words.iter().skip_while(|word| **word != "compare");
-    let is_named = |it: &&Entry| {
-        old.asked().iter().any(|binding| binding.id == it.id)
-            || it.table.name.rsplit('.').take(1).any(|bare| words.contains(&bare))
-    };
-    let is_in_doubt = calls.columns.iter().flatten().any(|columns| has_number_as_key(columns))
-        && (compared.any(|word| ["distinct", "what", "what_if", "answer"].contains(word))
-            || hiding_keys.iter().any(is_named))
-        && may_go_by_place(View::as_written(statement));
     match &mut entry.body {
-        Body::Scenario(scenario) => {
-            scenario.calls = Some(calls);
-            scenario.names.iter_mut().filter(|_| is_in_doubt).for_each(|binding| binding.id = tables::Id::UNKNOWN);
-        }
+        Body::Scenario(scenario) => scenario.calls = Some(calls),
         Body::View(view) => {
+            // Its own columns show whether those of its question had already moved before the upgrade.
             let then = Vec::from_iter(entry.table.columns.iter().map(|column| column.name.clone()));
-            let fields = describe(quote_with_schema(&entry.table.name)).await?;
-            let now = fields.map_or(then.clone(), |fields| fields.into_iter().map(|field| field.name).collect());
+            let described = describe(quote_with_schema(&entry.table.name)).await?;
+            let now = described.map_or(then.clone(), |it| it.columns.into_iter().map(|(name, _)| name).collect());
             let has_list =
                 |it: Statement| matches!(it.command, Command::Select { select, .. } if select.has_column_list());
-            let is_shifted = match (words.contains(&"compare"), Statement::parse(statement).is_ok_and(has_list)) {
+            let text = View::as_written(statement);
+            let compares =
+                text.split(|it: char| !it.is_alphanumeric() && it != '_').any(|it| it.eq_ignore_ascii_case("compare"));
+            let is_shifted = match (compares, Statement::parse(statement).is_ok_and(has_list)) {
                 (true, true) => now != then,
                 (true, false) => !then.iter().all(|name| now.contains(name)),
                 (false, has_list) => has_list && !now.starts_with(&then),
             };
-            let shows_all = text.starts_with("select *")
-                && then.last().is_some_and(|name| name == "change")
-                && calls.columns.iter().flatten().all(|columns| columns.len() <= then.len());
-            if is_shifted || (is_in_doubt && !shows_all) {
+            if is_shifted || (format == v1::FORMAT && calls.columns.contains(&None) && picks_by_place(text)) {
                 view.refusal = Some(refusal(&entry.table.name));
             }
             // One that has just a question's columns tells their order.
@@ -84,11 +74,4 @@ pub(crate) async fn recorded(
         _ => {}
     }
     Ok(entry)
-}
-
-/// Whether these are the columns of a `COMPARE` that has one.
-fn has_number_as_key(columns: &[(String, exact::Type)]) -> bool {
-    let is_compared = |name: &str| ["_baseline", "_scenario", "_difference"].iter().any(|end| name.ends_with(end));
-    columns.iter().any(|(name, _)| name == "change")
-        && columns.iter().any(|(name, ty)| ty.is_number() && !is_compared(name))
 }

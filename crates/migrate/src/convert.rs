@@ -1,7 +1,7 @@
 //! From the records of format 1, as the steps have left them, to those of today.
 
 use exact::Result;
-use tables::{Body, Entry, Id, NamedScenario, Note, Origin, PinnedTable, Purge, Version, View};
+use tables::{Body, Calls, Entry, Id, NamedScenario, Note, Origin, PinnedTable, Purge, Version, View};
 
 use crate::identities::{Identities, id_of};
 use crate::{v1, v2};
@@ -9,6 +9,7 @@ use crate::{v1, v2};
 /// What a name is to stand for. The new entry has the files of the old one.
 pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
     let (id, v1::Entry { owner, table, relations, body, .. }) = (id_of(old), old.clone());
+    let calls = Some(Calls { is_of_format_1: true, ..Calls::default() });
     let body = match body {
         v1::Body::Table(old) => {
             let columns = identities.columns_then(id, old.number, &table);
@@ -30,7 +31,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             };
             v2::reviewed(origin, capture(*encoded)?, &table.name)
         }
-        v1::Body::Scenario(text) => Body::Scenario(NamedScenario { text, calls: None, names: identities.asked(old) }),
+        v1::Body::Scenario(text) => Body::Scenario(NamedScenario { text, calls, names: identities.asked(old) }),
         v1::Body::View(view) => {
             let (inputs, asked) = (identities.inputs(&view), identities.asked(old));
             Body::View(View {
@@ -39,7 +40,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
                 asked,
                 refusal: view.refusal,
                 has_lasting_types: false,
-                calls: None,
+                calls,
                 is_written: false,
             })
         }

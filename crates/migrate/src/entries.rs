@@ -37,14 +37,10 @@ pub(crate) async fn record_calls(cluster: &Cluster, describer: Describer) -> Res
     let names = cluster.fresh_names(|_| true).await?;
     let manifests = manifests(&names).await?;
     let entries = Vec::from_iter(manifests.iter().filter_map(|(name, old)| Some((name, old, Entry::of(old).ok()?))));
-    let hiding_keys = Vec::from_iter(entries.iter().map(|(.., entry)| &**entry).filter(|entry| {
-        let text = entry.origin().map(|origin| &origin.over_tables);
-        entry.view().is_some() || text.is_some_and(|text| language::identifiers(text).contains("distinct"))
-    }));
-    let (describe, mut changes) = (describer(cluster), vec![]);
+    let mut changes = vec![];
     for (name, old, entry) in &entries {
-        let Some(statement) = calls::unrecorded(entry) else { continue };
-        match calls::recorded(cluster, entry, &statement, &*describe, &hiding_keys).await {
+        let Some((statement, format)) = calls::unrecorded(entry) else { continue };
+        match calls::recorded(cluster, entry, &statement, format, &*describer(cluster, format)).await {
             Ok(entry) => changes.push(((*name).clone(), over_the_same_files(encode(&entry), old))),
             Err(cause) if cause.is_crash() => {
                 tracing::error!(name, "an entry cannot be migrated, and is kept as it was")

@@ -37,8 +37,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 const SEARCH_EVERY: Duration = Duration::from_secs(60);
 
-/// Describes what is committed in a cluster.
-pub type Describer = for<'a> fn(&'a Cluster) -> Box<Describe<'a>>;
+/// Describes what is committed in a cluster, with the columns that a program of this format gave.
+pub type Describer = for<'a> fn(&'a Cluster, u8) -> Box<Describe<'a>>;
 
 /// Joins the cluster, and returns once all that it stores is of this format, however long that takes.
 pub async fn open(config: Config, describer: Describer) -> Result<Cluster> {

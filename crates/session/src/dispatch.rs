@@ -188,6 +188,7 @@ pub(crate) fn run_inside<'a>(
             search_path: &search_path,
             user_schema: call.settings.user_schema(&call.user.name),
             scenario: selected,
+            key_rule: Default::default(),
         };
         let (resolved, names) = resolver.resolve(statement, depth).await?;
         let command = &resolved.statement().command;
@@ -247,6 +248,13 @@ async fn run_resolved(
         let texts = Vec::from_iter(texts);
         call.turn_to_pinned(&mut scope, &read, &texts).boxed().await?;
     }
+    if let Some(count) = call.only_checks {
+        let asked =
+            if let Command::Explore { select, .. } = &statement.command { select.relations() } else { mentioned };
+        scope.ask = Some(questions::asker(call, loader, inner.into(), depth));
+        ask::run_statements(call, &scope, asked, &what_if.first(count)).boxed().await?;
+        return Ok((Outcome::Rows(Rows::explanation(vec![])), None));
+    }
     if !inner.is_empty() {
         questions::check_parameters(resolver, (&scope, &what_if, &inner), &mentioned, depth).boxed().await?;
         questions::prepare((call, loader, resolver), statement, (&mut scope, &what_if, inner), depth).boxed().await?;
@@ -258,7 +266,8 @@ async fn run_resolved(
     let scope = Arc::new(scope);
     if let Command::Explore { how, select, .. } = &statement.command {
         // It asks its scenarios as its rows are read, and until then keeps the snapshot of all names.
-        let rows = explore::answer(call, &scope, &what_if, how, select).boxed().await?;
+        let describing = async { describe_at(resolver, &resolved.qualified, &call.point, depth).await.map(|_| ()) };
+        let rows = explore::answer(call, &scope, &what_if, how, select, describing).boxed().await?;
         let is_held = call.is_held && depth == 0;
         return Ok((Outcome::Rows(if is_held { rows.at_hand(&call.dataflow).boxed().await? } else { rows }), None));
     }

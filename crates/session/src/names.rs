@@ -32,6 +32,7 @@ pub(crate) struct Resolver<'a> {
     pub user_schema: Option<&'a str>,
     /// The named scenario under which the session asks captures.
     pub scenario: Option<&'a str>,
+    pub key_rule: statement::KeyRule,
 }
 
 impl<'a> Resolver<'a> {
@@ -128,7 +129,7 @@ impl<'a> Lookup<'a> {
             transaction: resolver.transaction,
             arguments: resolver.arguments,
             qualifier,
-            scope: Scope::default(),
+            scope: Scope { key_rule: resolver.key_rule, ..Scope::default() },
             seen: BTreeSet::new(),
             inner: BTreeMap::new(),
             scenarios: vec![],

@@ -355,7 +355,7 @@ async fn describe_repeated(
 }
 
 /// For a statement that is inside `depth` others.
-fn asker(call: &Call, loader: &Loader, questions: Arc<Vec<Question>>, depth: usize) -> Ask {
+pub(crate) fn asker(call: &Call, loader: &Loader, questions: Arc<Vec<Question>>, depth: usize) -> Ask {
     let (loader, settings) = (loader.clone(), call.settings.clone());
     Arc::new(move |mut call, place| {
         let (loader, settings, questions) = (loader.clone(), settings.clone(), questions.clone());

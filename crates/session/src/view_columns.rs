@@ -1,29 +1,38 @@
 //! Finding the columns of the questions in a view or a named scenario, for its [record](tables::Calls).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cluster::Cluster;
 use exact::{Error, Result, Type, Value};
 use futures::FutureExt;
-use language::{Coordinate, Field, Reading, Statement};
-use statement::{Role, User};
-use tables::{ADMINISTRATOR, Calls, Describe, Transaction};
+use language::{Answer, Coordinate, Reading, Statement};
+use statement::{KeyRule, Role, User};
+use tables::{ADMINISTRATOR, Calls, Describe, Described, Entry, Kind, Transaction};
 
 use crate::dispatch::describe_at;
 use crate::names::Resolver;
 
+type Columns = Vec<(String, Type)>;
+
 /// As the statement that stores the text sees them.
 pub(crate) fn describer(resolver: Resolver<'_>) -> Box<Describe<'_>> {
-    Box::new(move |item| columns_of(resolver, item).boxed())
+    Box::new(move |item| {
+        let describing = async move {
+            let Guesses { columns, tables } = Guesses::of(resolver, &item, &[resolver.search_path.to_vec()]).await?;
+            Ok(agreed(&columns).map(|columns| Described { columns, tables }))
+        };
+        describing.boxed()
+    })
 }
 
-/// As an administrator sees them in what is committed. It needs no engine, so a migration can use it.
-pub fn committed_columns(cluster: &Cluster) -> Box<Describe<'_>> {
+/// As an administrator would see them in what is committed, with a program of this `format`. It needs no engine, so a migration can use it.
+pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
     Box::new(move |item| {
         let cluster = cluster.clone();
         let describing = async move {
             let user = User::new(ADMINISTRATOR, Role::Administrator);
-            let resolver = Resolver {
+            let today = Resolver {
                 cluster: &cluster,
                 lakes: &lake::Lakes::new(Default::default(), 0),
                 transaction: &Transaction::reading(&cluster),
@@ -31,21 +40,25 @@ pub fn committed_columns(cluster: &Cluster) -> Box<Describe<'_>> {
                 authority: &user,
                 arguments: &[],
                 date_order: exact::DateOrder::MonthFirst,
-                search_path: &["public".to_owned()],
+                search_path: &[],
                 user_schema: None,
                 scenario: None,
+                key_rule: KeyRule::Today,
             };
-            resolver.transaction.open_fresh().await?;
+            today.transaction.open_fresh().await?;
             // The strings of a call follow its asker's search path.
-            let mut described = vec![columns_of(resolver, item.clone()).await?];
-            let entries = resolver.transaction.entries().await?;
+            let mut paths = vec![vec!["public".to_owned()]];
+            let entries = today.transaction.entries().await?;
             for schema in entries.iter().filter_map(|entry| entry.table.name.strip_suffix('.')) {
-                let path = [schema.to_owned(), "public".to_owned()];
-                for search_path in [&path[..1], &path] {
-                    described.push(columns_of(Resolver { search_path, ..resolver }, item.clone()).await?);
-                }
+                paths.extend([vec![schema.to_owned()], vec![schema.to_owned(), "public".to_owned()]]);
             }
-            Ok(agreed(described))
+            let key_rule = if format == 1 { KeyRule::Format1 } else { KeyRule::Format2 };
+            let Guesses { columns, tables } = Guesses::of(Resolver { key_rule, ..today }, &item, &paths).await?;
+            let columns = match agreed(&columns) {
+                None if Guesses::of(today, &item, &paths).await?.columns != columns => Some(merged(&columns)),
+                agreed => agreed,
+            };
+            Ok(columns.map(|columns| Described { columns, tables }))
         };
         // The binder needs a worker's stack.
         let task = tokio::spawn(scheduler::fail_on_panic(describing.boxed()));
@@ -53,17 +66,52 @@ pub fn committed_columns(cluster: &Cluster) -> Box<Describe<'_>> {
     })
 }
 
-async fn columns_of(resolver: Resolver<'_>, item: String) -> Result<Option<Vec<Field>>> {
-    let Ok(statement) = Statement::parse(&format!("SELECT * FROM {item} AS input")) else { return Ok(None) };
-    // A copy, which cannot move the statement's snapshot.
-    let seen = resolver.transaction.frozen().await?;
-    let resolver = Resolver { transaction: &seen, scenario: None, arguments: &[], ..resolver };
-    let mut described = vec![];
-    for point in points_for(&item) {
-        let fields = describe_at(resolver, &statement, &point, 0).await.map(|(description, _)| description.fields);
-        described.push(fields.or_else(Calls::undescribed)?);
+/// An item under each search path and each type of its inputs that fit it.
+#[derive(Default)]
+struct Guesses {
+    columns: Vec<Columns>,
+    tables: Vec<Arc<Entry>>,
+}
+
+impl Guesses {
+    async fn of(resolver: Resolver<'_>, item: &str, paths: &[Vec<String>]) -> Result<Guesses> {
+        let mut all = Guesses::default();
+        let Ok(statement) = Statement::parse(&format!("SELECT * FROM {item} AS input")) else { return Ok(all) };
+        for search_path in paths {
+            // A copy, which cannot move the statement's snapshot.
+            let seen = resolver.transaction.frozen().await?;
+            let resolver = Resolver { transaction: &seen, scenario: None, arguments: &[], search_path, ..resolver };
+            for point in points_for(item) {
+                let fields =
+                    describe_at(resolver, &statement, &point, 0).await.map(|(description, _)| description.fields);
+                let fields = fields.or_else(Calls::undescribed)?;
+                all.columns.extend(fields.map(|fields| fields.into_iter().map(|it| (it.name, it.ty)).collect()));
+            }
+            let tables = tables_read(resolver, &statement).await.map(Some).or_else(Calls::undescribed)?;
+            all.tables.extend(tables.into_iter().flatten());
+        }
+        all.tables.sort_by_key(|table| table.id);
+        all.tables.dedup_by_key(|table| table.id);
+        Ok(all)
     }
-    Ok(agreed(described))
+}
+
+/// Those that a statement's questions read, and those of the captures whose `sources()` it reads.
+async fn tables_read(resolver: Resolver<'_>, statement: &Statement) -> Result<Vec<Arc<Entry>>> {
+    let (_, names) = resolver.resolve(statement, 0).await?;
+    let (mut within, mut tables) = (resolver.names_within(&names).await.unwrap_or_default(), vec![]);
+    within.push(names);
+    for scope in within.iter().map(|names| &names.scope).collect::<Vec<_>>() {
+        tables.extend(scope.stored.values().filter(|found| found.entry.kind() == Kind::Table).cloned());
+        for (_, call) in scope.answers.values() {
+            let Answer::Sources { capture, .. } = call else { continue };
+            let Some(origin) = scope.stored[&capture.text].entry.origin() else { continue };
+            for table in &origin.tables {
+                tables.extend(resolver.transaction.find_by_id(table.id, &table.name).await?);
+            }
+        }
+    }
+    Ok(tables.into_iter().map(|found| found.entry).collect())
 }
 
 /// It may read the inputs of a sweep around it, whose types are not known. These give each in turn another type, and then all.
@@ -86,9 +134,24 @@ fn points_for(item: &str) -> Vec<Vec<Coordinate>> {
     points
 }
 
-/// The columns that an item has under each guess that fits it. Absent if those differ.
-fn agreed(described: Vec<Option<Vec<Field>>>) -> Option<Vec<Field>> {
-    let mut all = described.into_iter().flatten();
-    let first = all.next()?;
-    all.all(|other| other.iter().map(|it| &it.name).eq(first.iter().map(|it| &it.name))).then_some(first)
+/// The columns that an item has under each guess. Absent if those differ.
+fn agreed(guesses: &[Columns]) -> Option<Columns> {
+    let first = guesses.first()?;
+    guesses.iter().all(|other| other.iter().map(|it| &it.0).eq(first.iter().map(|it| &it.0))).then(|| first.clone())
+}
+
+/// Columns that serve under all the guesses. Each can be taken by its name, and a place where they differ has one that no item has.
+fn merged(guesses: &[Columns]) -> Columns {
+    let mut all = guesses.iter().max_by_key(|columns| columns.len()).cloned().unwrap_or_default();
+    for (place, (name, _)) in all.iter_mut().enumerate() {
+        if guesses.iter().filter_map(|columns| columns.get(place)).any(|other| other.0 != *name) {
+            *name = format!("number {}", place + 1);
+        }
+    }
+    for column in guesses.iter().flatten() {
+        if !all.iter().any(|known| known.0 == column.0) {
+            all.push(column.clone());
+        }
+    }
+    all
 }

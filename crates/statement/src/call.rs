@@ -45,6 +45,11 @@ pub struct Call {
     pub captures_around: Arc<[tables::Found]>,
     /// At this point. The questions inside it share them.
     pub kept: Arc<crate::Kept>,
+    /// The large rows of the questions that a database has asked, until it has taken all its statements in. Each later question
+    /// takes the earlier statements in again.
+    pub taken_in: Option<Arc<crate::Kept>>,
+    /// For a question that no point asks: how many of its first statements are still to be run, for the sake of their errors.
+    pub only_checks: Option<usize>,
     pub notices: Notices,
     pub interrupt: Interrupt,
     pub reruns: Arc<Reruns>,

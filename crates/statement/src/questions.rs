@@ -17,8 +17,10 @@ use tokio::sync::OnceCell;
 
 use crate::{Call, ResultShape, Scope};
 
-/// More is kept only for all points of an exploration, and only for one of the captures.
-const KEPT_BYTES_MAX: usize = 1 << 20;
+/// Larger rows are kept only while a database takes its statements in, or for the points of an exploration.
+const SMALL_BYTES: usize = 1 << 20;
+/// An exploration keeps such rows for further captures while all fit in this share of the memory for results.
+const KEPT_SHARE: usize = 4;
 
 /// Where a question, or a call of `why_not` or `trace`, is read. The call that it is asked with has the point and the captures.
 pub struct Place {
@@ -45,7 +47,21 @@ pub type Ask = Arc<dyn Fn(Call, Place) -> BoxFuture<'static, Result<Answered>> +
 #[derive(Default)]
 pub struct Kept(Mutex<BTreeMap<Context, Arc<Once>>>);
 
+impl Kept {
+    /// What is added to it does not outlast it.
+    pub fn starting_with(outer: Option<&Kept>) -> Arc<Kept> {
+        Arc::new(Kept(Mutex::new(outer.map(|outer| outer.0.lock().clone()).unwrap_or_default())))
+    }
+}
+
 type Once = OnceCell<(Answered, ZoneRules)>;
+
+fn size_bytes(rows: &Once) -> usize {
+    match rows.get() {
+        Some((Answered { rows: Input::Rows(held), .. }, _)) => held.batches().iter().map(|it| it.size_bytes()).sum(),
+        _ => 0,
+    }
+}
 
 /// All that decides the rows of a statement's question.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,17 +122,22 @@ impl Scope {
             as_captured: place.earlier.steps().iter().filter(|step| step.is_as_captured).count(),
             captures: call.captures_around.iter().map(|found| found.entry.id).collect(),
         };
-        let rows = kept.0.lock().entry(context.clone()).or_default().clone();
+        let at_hand = call.taken_in.as_ref().and_then(|large| large.0.lock().get(&context).cloned());
+        let once = at_hand.unwrap_or_else(|| kept.0.lock().entry(context.clone()).or_default().clone());
         let asking =
             || ZoneRules::consulted_during(ask(call.clone(), place)).map(|(rows, zones)| rows.map(|it| (it, zones)));
-        let (rows, zones) = rows.get_or_try_init(asking).await?;
-        if matches!(&rows.rows, Input::Rows(held) if held.batches().iter().map(|it| it.size_bytes()).sum::<usize>() > KEPT_BYTES_MAX)
-        {
+        let (rows, zones) = once.get_or_try_init(asking).await?;
+        if size_bytes(&once) > SMALL_BYTES {
             let mut all = kept.0.lock();
+            let is_a_further_copy = all.keys().any(|it| it.name == context.name && it.captures < context.captures);
+            let bytes: usize = all.values().map(|rows| size_bytes(rows)).sum();
             if std::ptr::eq(kept, &*call.kept)
-                || all.keys().any(|it| it.name == context.name && it.captures < context.captures)
+                || (is_a_further_copy && bytes > call.dataflow.node.transit.limit_bytes() / KEPT_SHARE)
             {
                 all.remove(&context);
+            }
+            if let Some(large) = &call.taken_in {
+                large.0.lock().insert(context, once.clone());
             }
         }
         ZoneRules::note(|rules| rules.with(zones));

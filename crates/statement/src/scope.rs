@@ -42,6 +42,18 @@ pub struct Scope {
     pub ask: Option<crate::Ask>,
     /// Present in an exploration.
     pub steady: Option<Arc<crate::Steady>>,
+    pub key_rule: KeyRule,
+}
+
+/// How a `COMPARE` finds its keys. A migration describes a stored one by the rule of its time, to record the columns that it had.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum KeyRule {
+    /// All but the numbers.
+    Format1,
+    /// As today, but that it sees into no question, and takes no sum for one.
+    Format2,
+    #[default]
+    Today,
 }
 
 /// Whose version of a table is read, and how that shows the columns of today.

@@ -2,48 +2,82 @@
 //!
 //! They have no entry, so no binding has their columns. Each is described when the text is stored, and is [written out](AsStored) with those.
 
+use std::sync::Arc;
+
 use exact::{Code, Error, Result, Type};
 use futures::future::BoxFuture;
-use language::{AsStored, CallSite, Field};
+use language::{AsStored, CallSite};
 
 use crate::entry::{Body, Entry};
-use crate::records::Calls;
+use crate::records::{Binding, BoundColumn, Calls, Id};
+use crate::transaction::Transaction;
 
-/// Gives the columns of an item of `FROM`, unless it is faulty.
-pub type Describe<'a> = dyn Fn(String) -> BoxFuture<'a, Result<Option<Vec<Field>>>> + Send + Sync + 'a;
+/// Describes an item of `FROM`, unless it is faulty.
+pub type Describe<'a> = dyn Fn(String) -> BoxFuture<'a, Result<Option<Described>>> + Send + Sync + 'a;
+
+/// An item of `FROM` as it is now.
+pub struct Described {
+    pub columns: Vec<(String, Type)>,
+    /// Those that it reads.
+    pub tables: Vec<Arc<Entry>>,
+}
 
 impl Calls {
     /// Those of a statement, as they are now.
     pub async fn of(statement: &str, describe: &Describe<'_>) -> Result<Calls> {
-        let mut columns = vec![];
+        let mut calls = Calls::default();
         for site in CallSite::all_within(statement)? {
-            let fields = describe(site.sample).await?;
-            columns.push(fields.map(|fields| fields.into_iter().map(|field| (field.name, field.ty)).collect()));
+            let (columns, tables) = describe(site.sample).await?.map(|it| (it.columns, it.tables)).unzip();
+            calls.columns.push(columns);
+            calls.tables.push(tables.iter().flatten().filter(|_| site.has_strings).map(|it| whole(it)).collect());
         }
-        Ok(Calls { columns })
+        Ok(calls)
     }
 
     /// What a [`Describe`] gives for an error.
-    pub fn undescribed(error: Error) -> Result<Option<Vec<Field>>> {
+    pub fn undescribed<T>(error: Error) -> Result<Option<T>> {
         if [Code::UNREACHABLE, Code::OVERLOADED, Code::IO].contains(&error.code) { Err(error) } else { Ok(None) }
     }
 }
 
-impl Entry {
+fn whole(table: &Entry) -> Binding {
+    let columns = table.column_ids().map(|(name, id)| BoundColumn { name: name.to_owned(), id, is_used: true });
+    Binding { name: table.table.name.clone(), id: table.id, columns: columns.collect() }
+}
+
+impl Transaction {
     /// The calls in the `statement` of a view or a named scenario, with the columns that they had.
-    pub(crate) fn calls_as_stored(&self, statement: &str) -> Result<Vec<(CallSite, AsStored)>> {
-        let calls = match &self.body {
+    pub(crate) async fn calls_as_stored(&self, holder: &Entry, statement: &str) -> Result<Vec<(CallSite, AsStored)>> {
+        let calls = match &holder.body {
             Body::View(view) => view.calls.as_ref(),
             Body::Scenario(scenario) => scenario.calls.as_ref(),
             _ => None,
         };
         let Some(calls) = calls.filter(|calls| !calls.columns.is_empty()) else { return Ok(vec![]) };
-        let as_stored = |columns: &Vec<(String, Type)>| AsStored {
-            holder: (self.kind(), self.table.name.clone()),
-            relation: None,
-            columns: columns.iter().map(|(name, ty)| (name.clone(), Some(*ty))).collect(),
-        };
-        let sites = CallSite::all_within(statement)?.into_iter().zip(&calls.columns);
-        Ok(sites.filter_map(|(site, columns)| Some((site, as_stored(columns.as_ref()?)))).collect())
+        let mut all = vec![];
+        for (place, site) in CallSite::all_within(statement)?.into_iter().enumerate() {
+            let Some(Some(columns)) = calls.columns.get(place) else { continue };
+            let stored = AsStored {
+                holder: (holder.kind(), holder.table.name.clone()),
+                relation: None,
+                columns: columns.iter().map(|(name, ty)| (name.clone(), Some(*ty))).collect(),
+                renames: self.renames_in(calls.tables.get(place).map_or(&[], Vec::as_slice)).await?,
+            };
+            all.push((site, stored));
+        }
+        Ok(all)
+    }
+
+    /// The former and the present names of these tables' columns, where they differ.
+    async fn renames_in(&self, tables: &[Binding]) -> Result<Vec<(String, String)>> {
+        let mut renames = vec![];
+        for table in tables {
+            let Some(found) = self.find_by_id(table.id, &table.name).await? else { continue };
+            for (now, id) in found.entry.column_ids().filter(|(_, id)| *id != Id::UNKNOWN) {
+                let then = table.columns.iter().find(|then| then.id == id && then.name != now);
+                renames.extend(then.map(|then| (then.name.clone(), now.to_owned())));
+            }
+        }
+        Ok(renames)
     }
 }

@@ -143,10 +143,16 @@ pub struct NamedScenario {
 }
 
 /// What the questions in a stored text gave when that was stored, and its calls of `what_if()` and its kin.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Calls {
     /// Of each, in the order written. Absent if it could not be described, as when a scenario reads what is yet to be made.
     pub columns: Vec<Option<Vec<(String, exact::Type)>>>,
+    /// For each, the tables that its strings name, after whose columns its own may be called.
+    #[serde(default)]
+    pub tables: Vec<Vec<Binding>>,
+    /// Whether the text is of format 1, and its migration has yet to record them.
+    #[serde(default)]
+    pub is_of_format_1: bool,
 }
 
 /// What a name in a stored text meant when that was stored.

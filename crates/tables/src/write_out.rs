@@ -103,7 +103,10 @@ impl Writer<'_> {
                 }
                 replacements.push((mention.clone(), item));
             }
-            let calls = holder.map_or(Ok(vec![]), |holder| holder.calls_as_stored(text))?;
+            let calls = match holder {
+                Some(holder) => self.transaction.calls_as_stored(holder, text).await?,
+                None => vec![],
+            };
             Ok(Rewritten::with_calls(text, replacements, calls))
         };
         writing.boxed()
@@ -249,6 +252,7 @@ impl Writer<'_> {
             holder: (holder.kind(), holder.table.name.clone()),
             relation: Some(binding.name.clone()),
             columns: used.iter().map(|column| (column.name.clone(), None)).collect(),
+            renames: vec![],
         };
         Ok(stored.around(&with_columns(columns, &item)))
     }

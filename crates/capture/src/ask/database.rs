@@ -8,6 +8,7 @@
 //! for each database that takes the statement in, as any subquery is.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use algebra::{Plan, SortKey, Source};
 use dataflow::{Dataflow, Executor, Input, Inputs};
@@ -15,7 +16,7 @@ use edits::Edits;
 use exact::{Code, Columns, Error, Result, Value};
 use futures::{FutureExt, TryStreamExt};
 use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Shown, Step, Table, WhatIf};
-use statement::{Answered, Call, Place, Renamed, Scope};
+use statement::{Answered, Call, Kept, Place, Renamed, Scope};
 use tables::{Found, Kind};
 
 use super::changed_rows::Stored;
@@ -88,7 +89,7 @@ impl<'a> Database<'a> {
         places: &BTreeSet<usize>,
         subqueries: &impl Subqueries,
     ) -> Result<()> {
-        let mut counts = vec![];
+        let (mut counts, mut taken_in) = (vec![], None);
         for &place in places {
             let step = &*what_if.steps()[place];
             // It was chosen for the sake of another capture, which a later subquery reads.
@@ -101,7 +102,8 @@ impl<'a> Database<'a> {
             }
             self.check_names(step).await?;
             if step.is_joined && self.scope.ask.is_some() {
-                self.questions = self.ask_questions(what_if, place).boxed().await?;
+                let large = taken_in.get_or_insert_with(|| Kept::starting_with(self.call.taken_in.as_deref()));
+                self.questions = self.ask_questions(what_if, place, large).boxed().await?;
             }
             let earlier = Earlier { database: self, what_if, count: place, subqueries };
             if step.is_setting() {
@@ -149,9 +151,14 @@ impl<'a> Database<'a> {
     }
 
     /// Those of the statement at this place, over this database's tables and under the statements before it.
-    async fn ask_questions(&self, what_if: &WhatIf, place: usize) -> Result<BTreeMap<String, Answered>> {
+    async fn ask_questions(
+        &self,
+        what_if: &WhatIf,
+        place: usize,
+        taken_in: &Arc<Kept>,
+    ) -> Result<BTreeMap<String, Answered>> {
         let dataflow = Dataflow { is_part_of_attempt: true, ..self.call.dataflow.clone() };
-        let mut call = Call { dataflow, ..self.call.clone() };
+        let mut call = Call { dataflow, taken_in: Some(taken_in.clone()), ..self.call.clone() };
         if let Some((found, _)) = self.captured {
             call.captures_around = [found.clone()].into();
         }

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicUsize;
 
 use exact::{Code, Error, Result};
 use language::{Answer, WhatIf};
-use statement::{Call, Scope};
+use statement::{Call, Place, Scope};
 
 use super::attempts;
 use super::naming::outline;
@@ -83,6 +83,23 @@ async fn among_statements(
 /// Whether a statement's own text or effect can cause it, as opposed to the state of the service.
 fn is_fault(code: Code) -> bool {
     code.is_about_data() || [Code::UNDECLARED, Code::UNSUPPORTED].contains(&code) || code.as_str().starts_with("42")
+}
+
+/// Raises the errors that the statements would have if these `names` were read under them, also by the questions among those.
+pub async fn run_statements(call: &Call, scope: &Scope, mut names: BTreeSet<String>, what_if: &WhatIf) -> Result<()> {
+    if what_if.is_empty() {
+        return Ok(());
+    }
+    names.retain(|name| !scope.answers.contains_key(name));
+    let mut quiet = Call { notices: Arc::new(drop), only_checks: Some(what_if.steps().len()), ..call.clone() };
+    for name in Vec::from_iter(names.iter().filter(|name| Answer::is_question(name))) {
+        scope.ask(&quiet, Place { name: name.clone(), earlier: what_if.clone(), step: None }).await?;
+    }
+    quiet.only_checks = None;
+    match check(&quiet, scope, &names, what_if).await {
+        Err(error) => Err(among_statements(&quiet, scope, &names, what_if, error).await),
+        sound => sound,
+    }
 }
 
 async fn check(call: &Call, scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<()> {

@@ -43,6 +43,7 @@ pub(crate) use self::attempts::admit;
 pub(crate) use self::compose::splice;
 pub use self::database::values;
 pub(crate) use self::fault::first_fault;
+pub use self::fault::run_statements;
 use self::naming::declaration_now;
 pub use self::naming::match_names;
 pub(crate) use self::push_down::{filtered_early, push_down};

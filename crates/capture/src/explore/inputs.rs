@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use exact::{Code, Error, Result};
-use language::{Answer, Axis, Binder, Declaration, Name, Select, StepId, Ticks, WhatIf};
+use language::{Answer, Axis, Binder, Declaration, Name, Select, Step, StepId, Ticks, WhatIf};
 use statement::{Reach, Scope};
 
 use crate::ask;
@@ -61,6 +61,15 @@ pub(super) fn steady_places(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> V
         }
     }
     places
+}
+
+/// The statements before the first that reads one of the inputs.
+pub(super) fn before_any_input(scope: &Scope, what_if: &WhatIf, axes: &[Axis]) -> WhatIf {
+    let reads = |step: &Step, input: &str| {
+        step.reads_input(input) || (step.is_open_to(input) && is_read_in(scope, &step.relations(), input))
+    };
+    let steady = what_if.steps().iter().take_while(|step| !axes.iter().any(|axis| reads(step, &axis.name.text)));
+    what_if.first(steady.count())
 }
 
 /// Whether one of the questions or calls among these names reads the input, at any depth.

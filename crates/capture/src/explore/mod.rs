@@ -19,14 +19,14 @@ use std::sync::Arc;
 
 use dataflow::Batches;
 use exact::{Code, Error, Result, Type, Value};
-use futures::TryStreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use language::{Attribution, Axis, Binder, Coordinate, Exploration, Field, Reading, Recipient, Select, Ticks, WhatIf};
 use parking_lot::Mutex;
 use statement::{Answered, Call, Notices, Place, Rows, Scope, Steady};
 
 pub use self::inputs::calls_read_input;
-use self::inputs::{steady_places, ticks, with_inputs};
+use self::inputs::{before_any_input, steady_places, ticks, with_inputs};
 use crate::ask;
 
 #[derive(Clone)]
@@ -40,12 +40,15 @@ struct Subject {
 }
 
 /// The statement's rows. Of the questions in its `SELECT` and its scenario, the scope needs only the columns and the reach.
+///
+/// A sweep without points still has its statements' errors. Those that no input reaches are run, and `describing` checks the others.
 pub async fn answer(
     call: &Call,
     scope: &Arc<Scope>,
     what_if: &WhatIf,
     how: &Exploration,
     select: &Select,
+    describing: impl Future<Output = Result<()>>,
 ) -> Result<Rows> {
     let fields = describe(&mut call.binder(&**scope), scope, what_if, how, select)?;
     let what_if = with_inputs(scope, what_if.clone(), how.axes(), select)?;
@@ -72,7 +75,14 @@ pub async fn answer(
                 _ => compare::answer(subject, roles, attribution.is_some(), &fields).await?,
             }
         }
-        Exploration::Sweep(axes) => sweep::answer(subject, axes, &fields).await?,
+        Exploration::Sweep(axes) => match sweep::answer(subject.clone(), axes, &fields).await? {
+            Some(batches) => batches,
+            None => {
+                let steady = before_any_input(scope, &subject.what_if, axes);
+                ask::run_statements(call, scope, select.relations(), &steady).boxed().await?;
+                describing.await.map(|()| stream::empty().boxed())?
+            }
+        },
         Exploration::Seek { axis, target } => seek::answer(subject, axis, target, &fields).await?,
     };
     Ok(Rows { fields, batches: call.interrupt.clone().guard_stream(batches), tag: None })

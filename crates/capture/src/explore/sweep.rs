@@ -15,12 +15,13 @@ const AXES_MAX: usize = 8;
 /// Of all inputs at all points.
 const VALUES_MAX: u64 = 2_000_000;
 
-pub(super) async fn answer(mut subject: Subject, axes: &[Axis], fields: &[Field]) -> Result<Batches> {
+/// Absent if there is no point.
+pub(super) async fn answer(mut subject: Subject, axes: &[Axis], fields: &[Field]) -> Result<Option<Batches>> {
     let baseline = subject.at_baseline(axes.iter().filter_map(|axis| Some(axis.query()?.0)).collect()).await?;
     let (axes, zones) = ZoneRules::consulted_during(with_values(&baseline, axes)).await;
     let axes = axes?;
     subject.call.zones_of_values = zones.with(&subject.call.zones_of_values);
-    let count = count_points(&axes)?;
+    let count @ 1.. = count_points(&axes)? else { return Ok(None) };
     for Ticks { name, .. } in axes.iter().filter(|ticks| ticks.mixes_integers_and_fractions()) {
         subject.call.notice(format!(
             "${name} is an integer at some points, where dividing it by an integer drops the fraction; \
@@ -33,7 +34,7 @@ pub(super) async fn answer(mut subject: Subject, axes: &[Axis], fields: &[Field]
         let (point, types) = (point(&axes, index), types.clone());
         batches.map(|batches| batches.map(move |batch| behind(&point, batch?, &types)))
     });
-    Ok(rows.try_flatten().boxed())
+    Ok(Some(rows.try_flatten().boxed()))
 }
 
 /// Runs the axes' queries, which read the baseline.

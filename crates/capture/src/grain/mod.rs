@@ -9,7 +9,7 @@ use algebra::{Fresh, Plan, Source};
 use exact::{Result, Type, Value};
 use itertools::Itertools;
 use language::Answer;
-use statement::Scope;
+use statement::{KeyRule, Scope};
 
 use self::trace::{Origin, Subtotals, Trace};
 use crate::ask::splice;
@@ -63,7 +63,7 @@ impl Grain {
     /// Of a query that is bound in this scope, and not yet optimised.
     pub fn of(plan: Plan, scope: &Scope) -> Result<Grain> {
         let plan = through_captures(plan, scope)?;
-        let mut trace = Trace::default();
+        let mut trace = Trace::new(scope.key_rule == KeyRule::Today);
         let rows = trace.rows(&plan);
         let columns = plan.columns();
         let is_one_row = rows.identity.as_ref().is_some_and(Vec::is_empty);
@@ -71,7 +71,14 @@ impl Grain {
         let is_number = |ty: Type| ty.is_number() || ty.is_float();
         let has_figures =
             columns.iter().any(|&column| is_number(column.ty) && trace.origin(column).is_from_an_aggregate());
-        let role = |&column| match trace.origin(column) {
+        let role = |&column: &exact::Column| match trace.origin(column) {
+            _ if scope.key_rule == KeyRule::Format1 => {
+                if is_number(column.ty) {
+                    Role::Amount
+                } else {
+                    Role::Key
+                }
+            }
             // `DISTINCT` and `UNION` group by everything, and that makes no key of a sum.
             Origin::Regrouped if !has_figures && is_number(column.ty) => Role::Other(NoTotal::Stacked),
             Origin::Key | Origin::Regrouped => Role::Key,
@@ -134,7 +141,9 @@ pub fn through_captures(mut plan: Plan, scope: &Scope) -> Result<Plan> {
     let mut fresh = Fresh::after([&plan]);
     for source in plan.sources() {
         let Source::Named(name) = &source else { continue };
-        if let Some(query) = scope.results.get(name).and_then(|shape| shape.query.as_ref()) {
+        if let Some(query) = scope.results.get(name).and_then(|shape| shape.query.as_ref())
+            && scope.key_rule == KeyRule::Today
+        {
             splice(&mut plan, &source, query, &mut fresh)?;
         }
         let name = match scope.answers.get(name) {

@@ -70,9 +70,14 @@ pub(super) struct Trace {
     by_set: HashMap<Column, Option<BySet>>,
     /// The sums that count as keys only because nothing else tells their rows apart.
     sums_as_keys: Vec<Column>,
+    may_take_sums_as_keys: bool,
 }
 
 impl Trace {
+    pub fn new(may_take_sums_as_keys: bool) -> Trace {
+        Trace { may_take_sums_as_keys, ..Trace::default() }
+    }
+
     pub fn origin(&self, column: Column) -> Origin {
         self.origins.get(&column).copied().unwrap_or(Origin::Stored)
     }
@@ -145,7 +150,10 @@ impl Trace {
             Plan::Join { kind, left, right, on } => self.join(*kind, [(left, &inputs[0]), (right, &inputs[1])], on),
             Plan::Aggregate { keys, aggregates, .. } => {
                 self.group(keys, aggregates);
-                if keys.iter().all(|key| self.origin(*key) == Origin::Regrouped) && has_all_groups(plan.inputs()[0]) {
+                if self.may_take_sums_as_keys
+                    && keys.iter().all(|key| self.origin(*key) == Origin::Regrouped)
+                    && has_all_groups(plan.inputs()[0])
+                {
                     // Several groups' sums are told apart by nothing but themselves.
                     let sums = plan.columns().into_iter().filter(|own| self.origin(*own) == Origin::Regrouped);
                     let sums = sums.collect_vec();

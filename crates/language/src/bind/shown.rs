@@ -76,6 +76,7 @@ impl Binder<'_> {
     /// The `stored` columns of a relation that has these `now`. Its plan gains those that are lost.
     pub(super) fn as_stored(&mut self, plan: &mut Plan, now: &Columns, stored: &AsStored) -> Result<Columns> {
         let (mut columns, mut lost) = (Columns::new(), vec![]);
+        let now = stored.before_renames(now);
         for (name, ty) in &stored.columns {
             // Namesakes go by their order, while there are as many.
             let found = Vec::from_iter(now.iter().filter(|it| it.0 == *name));

@@ -45,7 +45,7 @@ pub(crate) fn call_sites(statement: &str) -> Result<Vec<CallSite>> {
             ("what_if", Some(Text::Literal(capture))) => format!("what_if({})", string_literal(capture)),
             _ => positions.slice(span.start, span.end).to_owned(),
         };
-        Some(CallSite { sample, span })
+        Some(CallSite { sample, has_strings: call[0].span != tokens[first].span, span })
     };
     calls.into_iter().map(|call| site(call).ok_or_else(|| Error::internal("a call has no end"))).collect()
 }

@@ -26,8 +26,7 @@ use crate::v1::{self, Body, Entry, Old, View};
 /// Mends or marks one entry. It sees all entries as the step before it left them.
 type Step = fn(&mut Entry, &Old) -> Result<()>;
 
-const STEPS: &[Step] =
-    &[spelling::respell, views::complete, comparisons::refuse_by_place, review::review, time_zones::note_rules];
+const STEPS: &[Step] = &[spelling::respell, views::complete, review::review, time_zones::note_rules];
 
 /// The new body of each name's manifest. An entry that cannot be converted is kept as it was, with the reason.
 ///

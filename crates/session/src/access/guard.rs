@@ -28,7 +28,7 @@ impl Guard {
         let entries = scope.stored.values().map(|found| &found.entry);
         let captures = entries.filter(|entry| entry.kind() == Kind::Capture).cloned().collect();
         let transaction = Arc::new(Transaction::reading(&call.dataflow.cluster));
-        let call = Call { transaction, kept: Arc::default(), ..call.clone() };
+        let call = Call { transaction, kept: Arc::default(), taken_in: None, ..call.clone() };
         Guard { call, checked_at: Instant::now(), captures, has_unseen_rows }
     }
 

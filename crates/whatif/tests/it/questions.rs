@@ -307,3 +307,14 @@ fn a_new_captures_parameters_have_the_types_of_their_uses() -> Result<()> {
     }
     Ok(())
 }
+
+/// Each question takes the statements before it in again, and must find the rows of theirs.
+#[test]
+fn a_row_of_large_questions_does_not_nest() -> Result<()> {
+    let (_service, mut client) = started()?;
+    client.execute("CREATE TABLE notes AS SELECT repeat('x', 1000) || n AS note FROM generate_series(1, 1000) n")?;
+    let step = "UPDATE plans SET fee = fee + (SELECT count(note) FROM (WHAT IF () SELECT note || fee AS note FROM notes, plans) q)";
+    let total = client.execute(&format!("WHAT IF ({}) TABLE fees", [step; 10].join("; ")))?;
+    assert_eq!(total.scalar(), Some("40000.75"));
+    Ok(())
+}
