@@ -119,6 +119,13 @@ impl WhatIf {
         WhatIf(self.0.iter().map(marked).collect())
     }
 
+    /// With these statements left to the questions that read what they change.
+    pub fn leaving(&self, left: &[StepId]) -> WhatIf {
+        let marked =
+            |step: &Arc<Step>| Step { is_checked: step.is_checked || left.contains(&step.id), ..Step::clone(step) };
+        WhatIf(self.0.iter().map(marked).map(Arc::new).collect())
+    }
+
     /// Without those that a statement further out checks.
     pub fn unchecked(&self) -> WhatIf {
         self.only(|place| !self.0[place].is_checked)

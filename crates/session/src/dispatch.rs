@@ -222,13 +222,16 @@ async fn run_resolved(
     loader: &Loader,
     resolver: Resolver<'_>,
     resolved: &Resolved<'_>,
-    names: Names,
+    mut names: Names,
     depth: usize,
 ) -> Result<(Outcome, Option<ResultShape>)> {
     let statement = resolved.statement();
     fail::fail_point!("statement::bind");
     if depth == 0 && !matches!(statement.command, Command::RefreshCapture(_)) {
         tell_of_different_ages(call, resolver, &names).await;
+    }
+    if !names.inner.is_empty() {
+        questions::leave_dropped_tables(resolver, &mut names, depth).boxed().await?;
     }
     let Names { mut scope, mentioned, what_if, inner, .. } = names;
     if call.settings.is_serializable() {

@@ -233,6 +233,34 @@ pub(crate) async fn check_parameters(
     Ok(())
 }
 
+/// Leaves a statement on a table that is gone to a later statement's question, if that reads a capture which still has the table.
+pub(crate) async fn leave_dropped_tables(resolver: Resolver<'_>, names: &mut Names, depth: usize) -> Result<()> {
+    let Names { scope, what_if, inner, .. } = names;
+    let (known, mut left) = (ask::declarations(scope, &scope.stored.keys().cloned().collect())?, vec![]);
+    for question in Vec::from_iter(inner.iter().filter(|question| question.step.is_some())) {
+        let is_unknown = |step: &&Arc<Step>| {
+            step.table().is_some_and(|table| scope.relation(&table.text).is_none())
+                && !known.iter().any(|declaration| step.is_known_to(declaration))
+        };
+        let mut unknown = Vec::from_iter(question.around.steps().iter().filter(is_unknown));
+        unknown.retain(|step| !what_if.steps().iter().any(|own| own.id == step.id && own.is_optional()));
+        if !unknown.is_empty() {
+            let reach = question.reach(resolver, &[], depth).await?;
+            unknown.retain(|step| reach.declarations.iter().any(|declaration| step.is_known_to(declaration)));
+            left.extend(unknown.iter().map(|step| step.id));
+        }
+    }
+    if !left.is_empty() {
+        *what_if = what_if.leaving(&left);
+        for (_, call) in scope.answers.values_mut() {
+            if let Answer::WhatIf { what_if, .. } | Answer::Sources { what_if, .. } = call {
+                *what_if = what_if.leaving(&left);
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Gives the scope the columns of the questions in a statement, which is at this point, and in its scenario.
 pub(crate) async fn describe(
     resolver: Resolver<'_>,
@@ -241,6 +269,9 @@ pub(crate) async fn describe(
     point: &[Coordinate],
     depth: usize,
 ) -> Result<()> {
+    if !names.inner.is_empty() {
+        leave_dropped_tables(resolver, names, depth).await?;
+    }
     let Names { scope, what_if, inner, .. } = names;
     note_reaches(resolver, statement, scope, inner, depth).await?;
     let unchecked = what_if.unchecked();

@@ -631,6 +631,8 @@ impl Session {
             zones_of_values: self.zones_of_arguments.clone(),
             captures_around: Arc::default(),
             kept: Arc::default(),
+            has_captured_types: false,
+            changes_around: Arc::default(),
             taken_in: None,
             only_checks: None,
             dataflow: self.dataflow(),

@@ -9,10 +9,10 @@ use dataflow::Dataflow;
 use exact::{Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use language::{Argument, Binder, Coordinate, Dates, Relations};
+use language::{Argument, Binder, Change, Coordinate, Dates, Relations, StepId};
 use parking_lot::Mutex;
 use scheduler::{Account, Canceller};
-use tables::{Id, Kind, Transaction, Turn};
+use tables::{Id, Kind, PinnedTable, Transaction, Turn};
 
 use crate::clearance::Clearance;
 use crate::reruns::Reruns;
@@ -43,6 +43,11 @@ pub struct Call {
     /// The capture whose scenario has this question, or those that a sweep asks, if this gives its points. Where it reads their
     /// tables, it reads them as they were captured.
     pub captures_around: Arc<[tables::Found]>,
+    /// Whether it reads those tables in the captured types, as any subquery of a statement does. What an exploration asks has been
+    /// described beforehand, with the types of today.
+    pub has_captured_types: bool,
+    /// What the captures around it have made of the statements before it, each with the version of the table that it changes.
+    pub changes_around: Arc<BTreeMap<StepId, (PinnedTable, Change)>>,
     /// At this point. The questions inside it share them.
     pub kept: Arc<crate::Kept>,
     /// The large rows of the questions that a database has asked, until it has taken all its statements in. Each later question

@@ -203,11 +203,12 @@ impl Scope {
         let Some(pinned) = self.pinned.get(&step.target.text) else { return Ok(()) };
         let width = self.stored[name].entry.table.columns.len();
         let own = self.relation(&step.target.text).map_or(&[][..], |table| &table.columns);
-        let is_retyped = |column: &Shown| own.iter().any(|old| old.name == column.name && old.ty != column.ty);
+        let today = self.today.as_ref().and_then(|it| it.relation(&step.target.text)).map_or(&[][..], |it| &it.columns);
+        let is_retyped = |column: &TableColumn| own.iter().any(|old| old.name == column.name && old.ty != column.ty);
         let words = language::identifiers(&step.in_statement());
         let stays = |(at, column): (usize, &Shown)| column.position.as_ref().map_or(at >= width, |own| *own == at);
         if pinned.shown.iter().take(step.columns_taken()).enumerate().all(stays)
-            && !pinned.shown.iter().any(|column| {
+            && !today.iter().any(|column| {
                 is_retyped(column) && (step.is_insert() || step.is_joined || words.contains(&column.name))
             })
         {
@@ -305,7 +306,7 @@ impl crate::Call {
                 let position = |column: &TableColumn| {
                     let what = |how| format!("column \"{}\" of \"{name}\" {how} capture \"{own}\"", column.name);
                     match old.columns.iter().position(|it| it.name == column.name) {
-                        Some(place) if holds(column.ty, old.columns[place].ty) => Ok(place),
+                        Some(place) if self.has_captured_types || holds(column.ty, old.columns[place].ty) => Ok(place),
                         Some(_) => Err(refusal(Code::AMBIGUOUS_COLUMN, capture, what("has another type than in"))),
                         None => Err(refusal(Code::UNKNOWN_COLUMN, capture, what("is newer than"))),
                     }
@@ -313,7 +314,13 @@ impl crate::Call {
                 let positions = Vec::from_iter(now.entry.table.columns.iter().map(position));
                 let named_as = |table: &Table| {
                     let columns = table.columns.iter().zip(positions.clone());
-                    let shown = columns.map(|(it, position)| Shown::of(it, position)).collect();
+                    let shown = columns.map(|(it, position)| match position {
+                        Ok(at) if self.has_captured_types => {
+                            Shown { ty: old.columns[at].ty, ..Shown::of(it, position) }
+                        }
+                        _ => Shown::of(it, position),
+                    });
+                    let shown = shown.collect();
                     Pinned { capture: capture.clone(), name: pinned.name.clone(), shown }
                 };
                 scope.pinned.insert(name.clone(), named_as(&now.entry.table));

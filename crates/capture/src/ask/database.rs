@@ -20,7 +20,7 @@ use statement::{Answered, Call, Kept, Place, Renamed, Scope};
 use tables::{Found, Kind};
 
 use super::changed_rows::Stored;
-use super::naming::{is_for, with_hint_at_renames};
+use super::naming::{is_for, pinned, with_hint_at_renames};
 use crate::stored::Capture;
 
 /// Answers the subqueries of a scenario's statements, which may themselves read captures.
@@ -89,7 +89,7 @@ impl<'a> Database<'a> {
         places: &BTreeSet<usize>,
         subqueries: &impl Subqueries,
     ) -> Result<()> {
-        let (mut counts, mut taken_in) = (vec![], None);
+        let (mut counts, mut asking) = (vec![], self.scope.ask.is_some().then(|| self.call_for_questions()));
         for &place in places {
             let step = &*what_if.steps()[place];
             // It was chosen for the sake of another capture, which a later subquery reads.
@@ -101,9 +101,12 @@ impl<'a> Database<'a> {
                 continue;
             }
             self.check_names(step).await?;
-            if step.is_joined && self.scope.ask.is_some() {
-                let large = taken_in.get_or_insert_with(|| Kept::starting_with(self.call.taken_in.as_deref()));
-                self.questions = self.ask_questions(what_if, place, large).boxed().await?;
+            if let Some(change) = self.made_further_out(step) {
+                self.other_changes.push(change);
+                continue;
+            }
+            if let Some(call) = asking.as_ref().filter(|_| step.is_joined) {
+                self.questions = self.ask_questions(call, what_if, place).boxed().await?;
             }
             let earlier = Earlier { database: self, what_if, count: place, subqueries };
             if step.is_setting() {
@@ -120,6 +123,10 @@ impl<'a> Database<'a> {
             let hinted = |error| if self.renamed.is_some() { with_hint_at_renames(error) } else { error };
             let change = earlier.change(step).await.map_err(hinted)?;
             if let Some(table) = self.captured_name(&change.table) {
+                if let Some((call, (found, _))) = asking.as_mut().zip(self.captured) {
+                    let version = pinned(found).find(|version| version.name == table).cloned();
+                    Arc::make_mut(&mut call.changes_around).extend(version.map(|it| (step.id, (it, change.clone()))));
+                }
                 self.scenario.changes.push(Change { table: table.to_owned(), ..change });
             } else {
                 self.other_changes.push(Change { table: self.scope.name_now(&change.table).to_owned(), ..change });
@@ -150,25 +157,35 @@ impl<'a> Database<'a> {
             .any(|(_, found, capture)| is_for(self.scope, (found, capture), &what_if.steps()[place]))
     }
 
-    /// Those of the statement at this place, over this database's tables and under the statements before it.
-    async fn ask_questions(
-        &self,
-        what_if: &WhatIf,
-        place: usize,
-        taken_in: &Arc<Kept>,
-    ) -> Result<BTreeMap<String, Answered>> {
+    /// The change that the capture around a question has made of a statement, if this database has the same version of its table.
+    /// Bound again, it would meet the columns of today.
+    fn made_further_out(&self, step: &Step) -> Option<Change> {
+        let (version, change) = self.call.changes_around.get(&step.id).filter(|_| self.captured.is_none())?;
+        let table = self.scope.name_now(&step.target.text);
+        version.is(&self.tables.stored.get(table)?.entry).then(|| Change { table: table.to_owned(), ..change.clone() })
+    }
+
+    /// For the questions of the statements that it is about to take in.
+    fn call_for_questions(&self) -> Box<Call> {
         let dataflow = Dataflow { is_part_of_attempt: true, ..self.call.dataflow.clone() };
-        let mut call = Call { dataflow, taken_in: Some(taken_in.clone()), ..self.call.clone() };
+        let taken_in = Some(Kept::starting_with(self.call.taken_in.as_deref()));
+        let mut call = Box::new(Call { dataflow, taken_in, ..self.call.clone() });
         if let Some((found, _)) = self.captured {
-            call.captures_around = [found.clone()].into();
+            (call.captures_around, call.changes_around) = ([found.clone()].into(), Arc::default());
+            call.has_captured_types = true;
         }
+        call
+    }
+
+    /// Those of the statement at this place, over this database's tables and under the statements before it.
+    async fn ask_questions(&self, call: &Call, what_if: &WhatIf, place: usize) -> Result<BTreeMap<String, Answered>> {
         let (step, mut questions) = (&what_if.steps()[place], BTreeMap::new());
         for name in step.relations().into_iter().filter(|name| self.scope.is_asked(name)) {
             let has_former_name =
                 |step: &Step| step.table().is_some_and(|table| self.scope.is_former_name(&table.text));
             let earlier = what_if.first(place).before_a_statement(self.captured.is_some(), has_former_name);
             let place = Place { name: name.clone(), earlier, step: Some(step.clone()) };
-            questions.insert(name, self.scope.ask(&call, place).await?);
+            questions.insert(name, self.scope.ask(call, place).await?);
         }
         Ok(questions)
     }

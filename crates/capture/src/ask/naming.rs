@@ -198,7 +198,7 @@ pub(super) fn outline(scope: &Scope, found: &Found, capture: &Capture, what_if: 
     outline
 }
 
-fn pinned(capture: &Found) -> impl Iterator<Item = &tables::PinnedTable> {
+pub(super) fn pinned(capture: &Found) -> impl Iterator<Item = &tables::PinnedTable> {
     capture.entry.origin().into_iter().flat_map(|origin| &origin.tables)
 }
 

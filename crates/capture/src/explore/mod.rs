@@ -61,7 +61,7 @@ pub async fn answer(
     let zones_of_values = how.axes().iter().fold(call.zones_of_values.clone(), |zones, axis| zones.with(&axis.zones));
     exact::ZoneRules::note(|rules| rules.with(&zones_of_values));
     let subject = Subject {
-        call: Call { zones_of_values, ..call.clone() },
+        call: Call { zones_of_values, has_captured_types: false, ..call.clone() },
         scope: scope.clone(),
         what_if,
         select: select.clone(),
@@ -71,7 +71,11 @@ pub async fn answer(
         Exploration::Compare { keys, attribution } => {
             let roles = compare::Roles::new(call.binder(&**scope).query(select)?, scope, keys.as_deref())?;
             match attribution {
-                Some(Attribution::Shapley) => shapley::answer(subject, roles, &fields).await?,
+                Some(Attribution::Shapley) => {
+                    // What a statement's subqueries give depends on which of those before it a subset has.
+                    let call = Call { changes_around: Arc::default(), ..subject.call };
+                    shapley::answer(Subject { call, ..subject }, roles, &fields).await?
+                }
                 _ => compare::answer(subject, roles, attribution.is_some(), &fields).await?,
             }
         }
