@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use dataflow::Batches;
-use exact::{Code, Error, Numeric, Result, Type, Value};
+use exact::{Code, Error, Numeric, Result, Type, Value, Vector};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use language::{Axis, Field, Select, Ticks, WhatIf};
@@ -181,10 +181,7 @@ impl Trials<'_> {
 
 async fn number(rows: Batches, what: &str) -> Result<Numeric> {
     let exact = |Batch { rows, columns }| {
-        Ok(Batch {
-            rows,
-            columns: columns.into_iter().map(|column| column.cast(Type::Numeric)).collect::<Result<_>>()?,
-        })
+        Ok(Batch { rows, columns: columns.iter().map(|column| as_numeric(column, rows)).collect::<Result<_>>()? })
     };
     let rows = collect(rows.map(move |batch| exact(batch?)).boxed(), 2).await?;
     if rows.len() > 1 {
@@ -193,6 +190,15 @@ async fn number(rows: Batches, what: &str) -> Result<Numeric> {
     rows.first().and_then(|row| row[0].to_numeric()).ok_or_else(|| {
         Error::new(Code::new(b"22004"), format!("the {what} is NULL")).with_hint("Say what that means: coalesce(…, 0).")
     })
+}
+
+/// A cast keeps 6 digits of a `real` and 15 of a `double precision`. Those 15 drop the noise of a sum, and serve while they reach the units.
+fn as_numeric(column: &Vector, rows: usize) -> Result<Vector> {
+    let is_large = |row| matches!(column.value(row), Value::Float(bits) if f64::from_bits(bits).abs() >= 1e15);
+    match column.ty() == Type::Float4 || (0..rows).any(is_large) {
+        true => column.cast(Type::Text)?.cast(Type::Numeric),
+        false => column.cast(Type::Numeric),
+    }
 }
 
 struct Tried {
