@@ -12,9 +12,10 @@ use futures::{StreamExt, TryStreamExt};
 use language::{Argument, Binder, Change, Coordinate, Dates, Relations, StepId};
 use parking_lot::Mutex;
 use scheduler::{Account, Canceller};
-use tables::{Id, Kind, PinnedTable, Transaction, Turn};
+use tables::{Kind, PinnedTable, Transaction, Turn};
 
 use crate::clearance::Clearance;
+use crate::editions::Editions;
 use crate::reruns::Reruns;
 use crate::rows::Notices;
 use crate::settings::Settings;
@@ -58,8 +59,7 @@ pub struct Call {
     pub notices: Notices,
     pub interrupt: Interrupt,
     pub reruns: Arc<Reruns>,
-    /// For each capture that it has asked whose terms go by other rules for a time zone: whether it was rerun.
-    pub editions: Arc<Mutex<BTreeMap<Id, bool>>>,
+    pub editions: Arc<Mutex<Editions>>,
 }
 
 impl Call {

@@ -79,19 +79,12 @@ async fn answer(
 ) -> Result<Rows> {
     let began = Instant::now();
     let (names, bind) = (select.relations(), || call.binder(scope).for_recipient(recipient).query(select));
-    let has_other_zones =
-        |found: &tables::Found| matches!(Capture::of(&found.entry), Ok(Some(it)) if it.doubts.has_other_zones());
-    let (query, zones) = match scope.stored.values().any(has_other_zones) {
-        true => ZoneRules::consulted_by(bind),
-        false => (bind(), ZoneRules::default()),
-    };
+    let (query, zones) = ZoneRules::consulted_by(bind);
     let query = query?;
     check_parameters(scope, &names, what_if)?;
     let subqueries = AtomicUsize::new(0);
     let (mut asked, database) = Asker::new(call, scope, &subqueries).prepare(&names, what_if).await?;
-    for Asked { database, .. } in asked.iter_mut().filter(|asked| zones.contradict(&asked.capture.doubts.zones)) {
-        database.scenario.zones = zones.clone();
-    }
+    turn_from_old_rules(call, zones, &mut asked)?;
     let answered = attempts::answer_keeping(call, query.plan, &asked, &database, explain.is_some()).await?;
     if let Some(explain) = explain {
         return explain::lines(call, &asked, answered, (explain == Explain::Analyze).then_some(began))
@@ -100,6 +93,24 @@ async fn answer(
             .map(Rows::explanation);
     }
     Ok(Rows { fields: query.fields, batches: answered.flow.batches, tag: None })
+}
+
+/// Has those scenarios count as not declared whose terms would meet new rules for a time zone: in these `zones` of the `SELECT`, in
+/// another capture, or in a question that has been asked.
+fn turn_from_old_rules(call: &Call, mut zones: ZoneRules, asked: &mut [Asked]) -> Result<()> {
+    for Asked { capture, .. } in asked.iter() {
+        if !capture.doubts.is_accepted() || !capture.has_old_rules(&capture.polynomials.content) {
+            zones = zones.with(&capture.doubts.zones.in_our_edition());
+        }
+    }
+    let mut editions = call.editions.lock();
+    editions.take_new(&zones)?;
+    for Asked { capture, database, .. } in asked {
+        if editions.new_rules().contradict(&capture.doubts.zones) && capture.doubts.has_other_zones() {
+            database.scenario.zones = editions.new_rules().clone();
+        }
+    }
+    Ok(())
 }
 
 /// The rows of a plan over captures, answers and tables, under a scenario. It is not yet optimised. A table that is
@@ -114,7 +125,8 @@ pub async fn rows(
     let named = |source| if let Source::Named(name) = source { Some(name) } else { None };
     let names = plan.sources().into_iter().filter_map(named).collect();
     let subqueries = AtomicUsize::new(0);
-    let (asked, mut database) = Asker::new(call, scope, &subqueries).prepare(&names, what_if).await?;
+    let (mut asked, mut database) = Asker::new(call, scope, &subqueries).prepare(&names, what_if).await?;
+    turn_from_old_rules(call, plan.zone_rules(ZoneRules::default()), &mut asked)?;
     if let Some(table) = being_changed {
         database.forget_changes_to(table);
     }

@@ -59,13 +59,15 @@ impl Asked<'_> {
     /// Notes how the capture is answered. Terms that were accepted under new rules for a time zone keep the old ones, and a rerun takes
     /// the new, so one statement cannot have both.
     pub fn note_edition(&self, is_rerun: bool) -> Result<()> {
-        ZoneRules::note(|rules| match is_rerun || !self.capture.has_old_rules(&self.capture.polynomials.content) {
-            true => rules.with(&self.capture.doubts.zones.in_our_edition()),
-            false => rules,
-        });
-        let (entry, editions) = (&self.found.entry, &self.database.call.editions);
-        if !self.capture.doubts.has_other_zones() || *editions.lock().entry(entry.id).or_insert(is_rerun) == is_rerun {
-            return Ok(());
+        let (entry, mut editions) = (&self.found.entry, self.database.call.editions.lock());
+        if !self.capture.doubts.has_other_zones() || *editions.is_rerun.entry(entry.id).or_insert(is_rerun) == is_rerun
+        {
+            if !is_rerun && self.capture.has_old_rules(&self.capture.polynomials.content) {
+                return editions.take_old(&entry.table.name, &self.capture.doubts.zones);
+            }
+            let zones = self.capture.doubts.zones.in_our_edition();
+            ZoneRules::note(|rules| rules.with(&zones));
+            return editions.take_new(&zones);
         }
         let message = format!(
             "the statement needs both a rerun of \"{}\" and its terms, which were made under other rules for a time zone",

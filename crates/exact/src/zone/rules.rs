@@ -68,9 +68,10 @@ impl ZoneRules {
             && self.zones.iter().all(|(name, print)| is_fixed(name) || others.zones.get(name) == Some(print))
     }
 
-    /// Whether one of these zones is known to differ among the `others`.
+    /// Whether these may have a zone in common with the `others`, of an earlier edition, that has changed since.
     pub fn contradict(&self, others: &ZoneRules) -> bool {
-        self.zones.iter().any(|(name, print)| others.zones.get(name).is_some_and(|other| other != print))
+        ((self.all.is_some() || others.all.is_some()) && !self.agree_with(others))
+            || self.zones.iter().any(|(name, print)| others.zones.get(name).is_some_and(|other| other != print))
     }
 
     /// With those that an expression may look up.

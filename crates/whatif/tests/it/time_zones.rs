@@ -193,9 +193,16 @@ fn accepted_terms_answer_just_the_scenarios_that_take_no_new_rules() -> Result<(
         ask("id IN (TABLE early)"),
         ask("at < (SELECT t FROM (SWEEP $t IN (TIMESTAMPTZ '2026-01-11 04:00 Europe/Paris') SELECT $t AS u) q)"),
         format!("SELECT sum - (SELECT sum(id) {NIGHT}) FROM nights"),
+        format!("SELECT sum - (SELECT sum(id) {}) FROM nights", NIGHT.replace("'Europe/Paris'", "place")),
+        format!("SELECT sum - (SELECT sum(id) {NIGHT}) FROM (WHAT IF () TABLE nights) q"),
+        format!("SELECT * FROM nights, (WHAT IF () SELECT sum(id) {NIGHT}) q"),
+        "SELECT sum - (SELECT sum(id) FROM early) FROM nights".into(),
     ] {
         assert!(client.run(&mixed)?.is_err_and(|failure| failure.code == "WI001"), "{mixed}");
     }
+    let elsewhere = NIGHT.replace("Paris", "Berlin");
+    let beside = format!("SELECT sum - (SELECT sum(id) {elsewhere}) FROM (WHAT IF () TABLE nights) q");
+    assert_eq!(scalar(&mut client, &beside), "0");
     for (zone, is_declared) in [("+01", true), ("Europe/Paris", false), ("UTC", true)] {
         let outcome = client.run_bound(&ask("at < $1::timestamptz"), &[Some(format!("2026-01-11 04:00 {zone}"))])?;
         assert_eq!(outcome.is_ok(), is_declared, "{zone}");
