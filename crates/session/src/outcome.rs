@@ -39,6 +39,8 @@ pub struct Description {
     pub inferred: BTreeSet<usize>,
     /// Those to which the statements of its scenario give different types, each with one that holds all their values or members.
     pub shared: BTreeMap<usize, Type>,
+    /// The places of those that are integers at only some points of a sweep.
+    pub widened: BTreeSet<usize>,
     /// Absent if the statement returns no rows.
     pub fields: Option<Vec<Field>>,
 }
@@ -51,6 +53,7 @@ impl Description {
             arrays: binder.array_arguments(),
             inferred: binder.inferred_arguments(),
             shared: binder.shared_arguments(),
+            widened: BTreeSet::new(),
             fields: None,
         }
     }
@@ -59,6 +62,10 @@ impl Description {
     pub(crate) fn widen_parameters(&mut self, there: &Description) {
         let widen = |own: &mut Type, other: Type| *own = own.common(other).unwrap_or(*own);
         for &place in &there.inferred {
+            let [own, other] = [&*self, there].map(|it| *it.arrays.get(&place).unwrap_or(&it.parameters[place]));
+            if own != other && (own.is_integer() || other.is_integer()) {
+                self.widened.insert(place);
+            }
             widen(&mut self.parameters[place], there.parameters[place]);
             if let Some((own, other)) = self.arrays.get_mut(&place).zip(there.arrays.get(&place)) {
                 widen(own, *other);

@@ -288,7 +288,9 @@ impl Connection {
             };
             let is_shared =
                 prepared.description.get().is_some_and(|(it, _)| it.description.shared.contains_key(&index));
-            parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid, is_shared });
+            let widened = prepared.description.get().filter(|(it, _)| it.description.widened.contains(&index));
+            let widened_oid = widened.map(|(described, _)| described_oid(described, index));
+            parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid, is_shared, widened_oid });
         }
         let sent_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let order = self.conversation.session.date_order();

@@ -59,18 +59,26 @@ pub struct Parameter<'a> {
     pub oid: u32,
     /// Whether that type only carries it, and each statement of a scenario is to read it as its own.
     pub is_shared: bool,
+    /// The type that it was described with, if some points of a sweep would read it as an integer. A value that is none has this type at all.
+    pub widened_oid: Option<u32>,
 }
 
 /// Their values, and about what those take.
 pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argument>, usize)> {
     let mut arguments = Vec::with_capacity(parameters.len());
     let mut total_bytes = 0;
-    for &Parameter { bytes, is_binary, oid, is_shared } in parameters {
+    for &Parameter { bytes, is_binary, oid, is_shared, widened_oid } in parameters {
         governor::checkpoint();
         let argument = match argument(bytes, is_binary, oid, order)? {
             Argument::Typed(value, ty) if is_shared => Argument::Untyped(value.to_text(ty)),
             Argument::Array(text, _) if is_shared => Argument::Untyped(text),
             argument => argument,
+        };
+        let argument = match (&argument, widened_oid) {
+            (Argument::Untyped(Some(text)), Some(oid)) if !has_only_integers(text) => {
+                self::argument(Some(text.as_bytes()), false, oid, order)?
+            }
+            _ => argument,
         };
         total_bytes += match &argument {
             Argument::Typed(Value::Numeric(number), _) => number.digits.bits().div_ceil(8) as usize,
@@ -81,6 +89,12 @@ pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argu
         arguments.push(argument);
     }
     Ok((arguments, total_bytes))
+}
+
+/// Whether a number, or each in an array of them, is NULL or can be read as an `integer`.
+fn has_only_integers(text: &str) -> bool {
+    let mut members = text.split(['{', ',', '}', '"']).map(str::trim);
+    members.all(|it| it.is_empty() || it.eq_ignore_ascii_case("null") || Value::parse(it, Type::Int4).is_ok())
 }
 
 fn check_size(bytes: usize) -> Result<()> {

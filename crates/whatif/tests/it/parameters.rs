@@ -125,3 +125,21 @@ fn each_statement_of_a_scenario_reads_a_binary_parameter_as_its_own_type() {
     let zoned = sql.replace("at > $1", "at::timestamptz > $1");
     assert_eq!(service.connect(0).unwrap().parameter_types(&zoned).unwrap(), Some(vec![1114]));
 }
+
+#[test]
+fn a_sweep_takes_the_fraction_that_it_has_described() {
+    let service = bench::Service::start(crate::WHATIF, 1).unwrap();
+    let mut raw = Raw::connect(&service.addresses()[0]);
+    raw.exchange(&[query("CREATE TABLE t AS SELECT 100.0 AS fee")], b'Z');
+    let twentieth = [1_i16, -1, 0, 2, 500].map(i16::to_be_bytes).concat();
+    for sql in [
+        "SWEEP $f IN (1, 0.9) SELECT 'n' || (fee * ($f + $1))::int FROM t",
+        "WHAT IF (UPDATE t SET fee = fee * ($f + $1)) SWEEP $f IN (0.9, 1) SELECT 'n' || fee::int FROM t",
+    ] {
+        raw.exchange(&[parse("", sql, &[]), sync()], b'Z');
+        for (is_binary, value) in [(true, &twentieth[..]), (false, b"0.05")] {
+            let messages = [bind("", "", is_binary, &[Some(value)]), execute("", 0), sync()];
+            crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n105", "n95"]);
+        }
+    }
+}
