@@ -9,6 +9,8 @@
 //!
 //! That second try also spares a subquery the rows that match no outer one: see [`crate::sieve`].
 //!
+//! It also puts up the fences that the binder has [put off](Plan::with_fence_put_off).
+//!
 //! A subquery counts as asked for only if a row reaches it, even where PostgreSQL runs it [before any row](crate::one_time).
 
 use exact::{Aggregate, Expr, Function, Result, Type, Value};
@@ -23,6 +25,13 @@ const GATE_OPERATORS_MAX: usize = 400;
 /// What can fail in a gate or a sieve is gated in its turn by each subquery around it, so their numbers multiply. A subquery
 /// that would grow by more operators than this is left as it is.
 const GROWTH_OPERATORS_MAX: usize = 4_000;
+
+/// The value of the idle column that marks the place of a fence.
+const FENCE: &str = "whatif.fence";
+
+fn is_place_of_a_fence(node: &Plan) -> bool {
+    matches!(node, Plan::Extend { value, .. } if value.literal_text() == Some(FENCE))
+}
 
 fn operators(plan: &Plan) -> usize {
     let mut operators = 0;
@@ -69,14 +78,27 @@ pub(crate) fn may_be_tested_once(node: &Plan) -> bool {
 }
 
 impl Plan {
-    /// Whether, as it was bound, it has a subquery that can fail on its own rows, and that may not be asked for.
+    /// Whether, as it was bound, it has a subquery that can fail on its own rows, and that may not be asked for. Or one
+    /// that may fail for want of a fence.
     pub fn has_failing_subquery(&self) -> bool {
-        self.contains(&|node| node.failing_subquery().is_some())
+        self.contains(&|node| node.failing_subquery().is_some() || is_place_of_a_fence(node))
+    }
+
+    /// The same rows behind `OFFSET 0`, which no condition moves through.
+    pub fn fenced(self) -> Plan {
+        let offset = Expr::Literal(Value::Int(0), Type::Int8);
+        Plan::Limit { input: Box::new(self), offset, count: Expr::null(Type::Int8) }
+    }
+
+    /// The same rows, which are [fenced](Plan::fenced) only once the plan is [gated](Plan::gated).
+    pub fn with_fence_put_off(self, fresh: &mut Fresh) -> Plan {
+        self.extend(fresh.column(Type::Text), Expr::Literal(Value::Text(FENCE.into()), Type::Text))
     }
 
     /// The same rows, with a gate in each such subquery.
     pub fn gated(mut self) -> Result<Plan> {
         let mut fresh = Fresh::after([&self]);
+        self = self.rewrite(&mut |node| Ok(if is_place_of_a_fence(&node) { node.fenced() } else { node }))?;
         let can_fail = |node: &Plan| node.failing_subquery().is_some();
         test_first(&mut self, &can_fail);
         let tests = subqueries_of_tests(&self);

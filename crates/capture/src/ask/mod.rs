@@ -50,6 +50,7 @@ pub(crate) use self::push_down::{filtered_early, push_down};
 pub(crate) use self::question::Asked;
 use self::question::Asker;
 pub use self::question::read_beside_captures;
+pub(crate) use self::rerun::with_parameters;
 pub(crate) use self::runner::{prepare, prepare_later, rows_of};
 use crate::stored::Capture;
 

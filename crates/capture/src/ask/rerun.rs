@@ -2,7 +2,7 @@
 
 use algebra::Plan;
 use dataflow::{Executor, Inputs, statistics};
-use exact::{Code, Error, Expr, Result};
+use exact::{Code, Error, Expr, Result, Value};
 use futures::{FutureExt, TryStreamExt};
 use statement::{Call, MissingLine};
 
@@ -44,13 +44,15 @@ pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Resu
     let Asked { capture, database, .. } = asked;
     capture.doubts.check_rerun()?;
     let Some((table, condition)) = &asked.traced else {
-        let query = with_parameters(capture.query().clone(), asked)?;
+        let query = with_parameters(capture.query().clone(), &asked.parameters())?;
         let query = if is_gated { query.gated()? } else { query };
         let inputs = database.inputs(&query).await?;
         return Ok((algebra::optimize(database.edited(query), &statistics(&inputs))?, inputs));
     };
-    let query =
-        with_parameters(capture.bound_again(&asked.found.entry, |binder| binder.for_tracing())?.query.plan, asked)?;
+    let query = with_parameters(
+        capture.bound_again(&asked.found.entry, |binder| binder.for_tracing())?.query.plan,
+        &asked.parameters(),
+    )?;
     let mut inputs = database.inputs(capture.query()).await?;
     inputs.extend(
         database.inputs(&Plan::Scan { source: algebra::Source::Named(table.name.clone()), columns: vec![] }).await?,
@@ -74,8 +76,7 @@ pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Resu
 }
 
 /// The capture's query, with the scenario's values in the place of its parameters.
-fn with_parameters(query: Plan, asked: &Asked<'_>) -> Result<Plan> {
-    let values = asked.parameters();
+pub(crate) fn with_parameters(query: Plan, values: &[Value]) -> Result<Plan> {
     query.rewrite(&mut |mut operator| {
         for expr in operator.exprs_mut() {
             expr.replace(&mut |part| match part {

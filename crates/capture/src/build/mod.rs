@@ -17,10 +17,12 @@ mod share;
 mod sink;
 mod why_not;
 
-use dataflow::{Stored, statistics};
+use algebra::Plan;
+use dataflow::{Executor, Stored, statistics};
 use exact::{Error, Result, Value, ZoneRules};
+use futures::TryStreamExt;
 use futures::future::{OptionFuture, join, join_all, try_join_all};
-use language::{CreateCapture, Definition, Table};
+use language::{CreateCapture, Declaration, Definition, Table};
 use statement::{Call, Rows, Scope};
 use tables::{Body, Encoded, Entry, Format, Kind, Origin, PinnedTable, Publication, Relation, Upkeep};
 
@@ -185,13 +187,19 @@ async fn build(bound: Bound, write: &cluster::Write) -> Result<(Publication, Int
     let (capture, stored) = match followed {
         Some(Ok(Followed { capture, stored, .. })) => (capture, stored),
         _ => {
-            let plan = definition.query.plan.clone();
-            match afresh(call, scope, write, &create, definition, zones.clone()).await {
+            let fenced = binder_at(call, scope, &origin.captured_at).with_all_fences().capture(&create);
+            let fenced = fenced.ok().filter(|fenced| fenced.query.plan != definition.query.plan);
+            let unfenced = async {
+                // What fails may be left to the residual, and then making the terms does not show it.
+                if fenced.is_some() {
+                    Box::pin(try_query(call, scope, definition.query.plan.clone(), &definition.declaration)).await?;
+                }
+                afresh(call, scope, write, &create, definition, zones.clone()).await
+            };
+            match Box::pin(unfenced).await {
                 // It may be that of a row which a `WITH` query leaves out.
                 Err(error) if error.code.may_depend_on_rows() => {
-                    let fenced = binder_at(call, scope, &origin.captured_at).with_all_fences().capture(&create);
-                    let fenced = fenced.ok().filter(|fenced| fenced.query.plan != plan).ok_or(error)?;
-                    Box::pin(afresh(call, scope, write, &create, fenced, zones)).await?
+                    Box::pin(afresh(call, scope, write, &create, fenced.ok_or(error)?, zones)).await?
                 }
                 made => made?,
             }
@@ -203,6 +211,19 @@ async fn build(bound: Bound, write: &cluster::Write) -> Result<(Publication, Int
     let entry = Entry::new(call.user.reference(), table, relations, Body::Capture(origin, Encoded::new(&capture)));
     let tables = scope.stored.values().cloned().collect();
     Ok((Publication { entry, staged: staged.concat(), tables, source }, intent))
+}
+
+/// Runs a capture's query at its baseline, only for the errors of its rows.
+async fn try_query(call: &Call, scope: &Scope, query: Plan, declaration: &Declaration) -> Result<()> {
+    let running = async {
+        let defaults = Vec::from_iter(declaration.parameters.iter().map(|it| it.default.clone()));
+        let inputs = scope.inputs();
+        let plan = algebra::optimize(crate::ask::with_parameters(query, &defaults)?, &statistics(&inputs))?;
+        let mut batches = call.dataflow.run(plan, inputs, Executor::Tables).await?.batches;
+        while batches.try_next().await?.is_some() {}
+        Result::<()>::Ok(())
+    };
+    running.await.or_else(|error| if error.code.may_depend_on_rows() { Err(error) } else { Ok(()) })
 }
 
 /// A capture that is made from its tables alone, and its relations.

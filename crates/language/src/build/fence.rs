@@ -7,11 +7,14 @@
 //! The optimiser would test `code::int` on all of `t`, before the join. A *fence* stops it: `OFFSET 0`, which nothing
 //! moves through. That also stops the conditions that would only have saved work, so a fence is put up only where it
 //! can prevent an error.
+//!
+//! A condition that cannot fail may still take a value along that can, such as a quotient in the query's select list. Nearly all arithmetic
+//! is such a value, so that fence is put off until the plan has failed without it.
 
-use algebra::Plan;
-use exact::{Column, Columns, Expr, Type};
+use algebra::{Fresh, Plan};
+use exact::{Column, Columns, Expr};
 
-use super::expr::{bigint, fails_on_rows};
+use super::expr::fails_on_rows;
 
 /// What the conditions above an operator read of its columns.
 #[derive(Clone, Default)]
@@ -20,25 +23,31 @@ struct Tested {
     by_failing: Columns,
 }
 
+/// What becomes of a fence that only the query's own values need.
+pub(super) type ForValues = fn(Plan, &mut Fresh) -> Plan;
+
 /// Puts up the fences that are needed. `marks` has the column that is computed at the top of each use of a materialised
 /// query.
-pub(super) fn put_up(plan: &mut Plan, marks: &Columns) {
+pub(super) fn put_up(plan: &mut Plan, marks: &Columns, for_values: ForValues, fresh: &mut Fresh) {
     if !marks.is_empty() {
-        descend(plan, Tested::default(), marks);
+        descend(plan, Tested::default(), marks, &mut |query| for_values(query, fresh));
     }
 }
 
-fn descend(plan: &mut Plan, mut tested: Tested, marks: &Columns) {
+fn descend(plan: &mut Plan, mut tested: Tested, marks: &Columns, for_values: &mut dyn FnMut(Plan) -> Plan) {
     if let Plan::Extend { input, column, .. } = plan
         && marks.contains(column)
-        && may_pass_a_join(input, &tested.by_failing)
     {
-        **input = Plan::Limit { input: Box::new(input.take()), offset: bigint(0), count: Expr::null(Type::Int8) };
-        tested = Tested::default();
+        if may_pass_a_join(input, Tested { by_any: tested.by_failing.clone(), ..tested.clone() }) {
+            **input = input.take().fenced();
+            tested = Tested::default();
+        } else if may_pass_a_join(input, tested.clone()) {
+            **input = for_values(input.take());
+        }
     }
     let tested = tested.below(plan);
     for (input, tested) in plan.inputs_mut().into_iter().zip(tested) {
-        descend(input, tested, marks);
+        descend(input, tested, marks, for_values);
     }
 }
 
@@ -75,17 +84,12 @@ fn in_branch(read: &Columns, columns: &[Column], branch: &Plan) -> Columns {
     columns.iter().zip(branch.columns()).filter(|(column, _)| read.contains(column)).map(|(_, own)| own).collect()
 }
 
-/// Whether a condition on these columns could be moved below a join of the plan, and so meet rows that the join drops.
-fn may_pass_a_join(plan: &Plan, read: &Columns) -> bool {
+/// Whether something that can fail could be moved below a join of the plan, and so meet rows that the join drops.
+fn may_pass_a_join(plan: &Plan, tested: Tested) -> bool {
     match plan {
-        Plan::Join { .. } => plan.columns().iter().any(|column| read.contains(column)),
-        Plan::Limit { .. } => false,
-        Plan::Extend { input, column, value } if read.contains(column) => {
-            may_pass_a_join(input, &(read | &value.columns()))
-        }
-        Plan::Union { inputs, columns } => {
-            inputs.iter().any(|input| may_pass_a_join(input, &in_branch(read, columns, input)))
-        }
-        _ => plan.inputs().into_iter().any(|input| may_pass_a_join(input, read)),
+        Plan::Join { .. } => plan.columns().iter().any(|column| tested.by_failing.contains(column)),
+        // Its own conditions stand where PostgreSQL has them.
+        Plan::Filter { input, .. } => may_pass_a_join(input, tested),
+        _ => plan.inputs().into_iter().zip(tested.below(plan)).any(|(input, tested)| may_pass_a_join(input, tested)),
     }
 }

@@ -186,7 +186,12 @@ impl PlanBuilder {
         let copies = self.marks.iter().filter_map(|(copy, first)| Some((*copy, *self.fences.get(first)?)));
         self.fences
             .extend(Vec::from_iter(copies.filter(|(_, is_said)| *is_said || !is_captured || self.fences_all_copies)));
-        fence::put_up(&mut plan, &self.fences.keys().copied().collect());
+        let for_values: fence::ForValues = match (is_captured, self.fences_all_copies) {
+            (false, _) => Plan::with_fence_put_off,
+            (true, true) => |query, _| query.fenced(),
+            (true, false) => |query, _| query,
+        };
+        fence::put_up(&mut plan, &self.fences.keys().copied().collect(), for_values, &mut self.fresh);
         self.repeatable(plan)
     }
 
