@@ -11,14 +11,15 @@
 //! The binder finds each by its name, and shows just those, in that order. So a `*`, a list, an `ORDER BY 2` and a `NATURAL JOIN` mean
 //! what they meant, and nobody has to look for them. A column that is gone is an error only if the finished plan depends on it.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use exact::{Code, Error, Result, Type};
-use sqlparser::ast::{self, TableFactor};
+use sqlparser::ast::SelectItem::ExprWithAlias;
+use sqlparser::ast::{self, TableFactor, VisitMut, VisitorMut};
 use sqlparser::tokenizer::Token;
 
 use crate::tokens::{raw_tokens, start};
-use crate::{Kind, Mention, Rewritten, parse, quote, quote_relation, string_literal};
+use crate::{Command, Kind, Mention, Rewritten, Statement, parse, quote, quote_relation, string_literal};
 
 const FUNCTION: &str = "as stored";
 /// Stands where a column has its type, and the renames follow it.
@@ -92,6 +93,13 @@ impl AsStored {
         text.chars().zip(1..).filter(|(_, at)| !spans.iter().any(|span| span.contains(at))).map(|it| it.0).collect()
     }
 
+    /// A query in plain SQL, with NULL for the columns that its tables have lost. Absent if it is that already.
+    pub fn spelled_out_in(query: &str) -> Option<String> {
+        let Command::Select { select, .. } = Statement::parse(query).ok()?.command else { return None };
+        let (mut tree, mut speller) = (ast::Query::clone(&select.tree()), Speller { has_changed: false });
+        (tree.visit(&mut speller).is_continue() && speller.has_changed).then(|| tree.to_string())
+    }
+
     /// What [`AsStored::around`] was given, if it has made this subquery.
     pub(crate) fn of(query: &ast::Query) -> Option<(AsStored, &TableFactor)> {
         let select = query.body.as_select()?;
@@ -163,6 +171,30 @@ impl AsStored {
     /// Whether the binder has found that a plan depends on such a column.
     pub fn is_lost(error: &Error) -> bool {
         error.message.ends_with(LOST)
+    }
+}
+
+struct Speller {
+    has_changed: bool,
+}
+
+impl VisitorMut for Speller {
+    type Break = ();
+
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        let Some((stored, TableFactor::Derived { subquery, .. })) = AsStored::of(query) else {
+            return ControlFlow::Continue(());
+        };
+        let mut kept = subquery.clone();
+        let ast::SetExpr::Select(select) = &mut *kept.body else { return ControlFlow::Break(()) };
+        for (place, (name, _)) in stored.columns.iter().enumerate() {
+            if !matches!(select.projection.get(place), Some(ExprWithAlias { alias, .. }) if alias.value == *name) {
+                let (expr, alias) = (ast::Expr::value(ast::Value::Null), ast::Ident::with_quote('"', name));
+                select.projection.insert(place, ExprWithAlias { expr, alias });
+            }
+        }
+        (*query, self.has_changed) = (*kept, true);
+        ControlFlow::Continue(())
     }
 }
 

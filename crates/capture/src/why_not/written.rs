@@ -8,7 +8,7 @@ use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use language::tokens::name_behind_alias;
-use language::{Binder, Command, CreateCapture, Field, OperatorKind, Query, Statement};
+use language::{AsStored, Binder, Command, CreateCapture, Field, OperatorKind, Query, Relations, Statement};
 use statement::Call;
 use tables::{CapturedTables, Found};
 use whynot::{Outline, Relaxations, Set};
@@ -25,6 +25,8 @@ pub(super) fn tells_limits_apart(relaxations: &Relaxations) -> bool {
 
 /// Relaxed SQL that has been checked over the captured tables, with the names that those and their columns have now.
 pub(super) async fn for_today(call: &Call, capture: &Found, sql: String) -> Result<String> {
+    let captured = &Capture::of(&capture.entry)?.expect("it is a capture").declaration.tables;
+    let sql = AsStored::spelled_out_in(&sql).filter(|plain| bound(captured, plain).is_ok()).unwrap_or(sql);
     let tables = CapturedTables::of(&call.transaction, &capture.entry).await?;
     if tables.are_as_captured() {
         return Ok(sql);
@@ -34,7 +36,7 @@ pub(super) async fn for_today(call: &Call, capture: &Found, sql: String) -> Resu
         return Ok(sql);
     }
     // PostgreSQL knows no schema before an alias's columns. Printing the query as it is bound writes the alias there.
-    let mut today = Capture::of(&capture.entry)?.expect("it is a capture").declaration.tables.clone();
+    let mut today = captured.clone();
     today.extend(tables.today().map(|table| (table.name.clone(), table.clone())));
     let printed = || {
         let create = CreateCapture::parse(&format!("CREATE CAPTURE c AS {sql} ALLOW (WHY NOT)"))?;
@@ -42,6 +44,13 @@ pub(super) async fn for_today(call: &Call, capture: &Found, sql: String) -> Resu
     };
     // It cannot be bound if a column has been dropped, and then tells that to whoever runs it.
     Ok(printed().unwrap_or(sql))
+}
+
+fn bound(tables: &dyn Relations, sql: &str) -> Result<Query> {
+    match Statement::parse(sql)?.command {
+        Command::Select { select, .. } => Binder::new(tables, &[]).query(&select),
+        _ => Err(Error::internal("it is no query")),
+    }
 }
 
 fn compare(row: &[Value], other: &[Value]) -> Ordering {
@@ -68,7 +77,7 @@ impl Searched<'_> {
     /// was asked for. If it lacks the `row` that the search has found, one of its own takes that one's place.
     pub async fn check(&self, sql: &str, set: Set, row: &mut Vec<Value>) -> Result<()> {
         let described = |fields: &[Field]| fields.iter().map(|it| (it.name.clone(), it.ty.name())).collect_vec();
-        let fault = match self.bound(sql) {
+        let fault = match bound(&self.asked.capture.declaration.tables, sql) {
             Ok(Query { fields, .. }) if described(&fields) != described(&self.asked.capture.fields) => {
                 "it has other columns".to_owned()
             }
@@ -87,13 +96,6 @@ impl Searched<'_> {
         };
         Err(Error::unsupported("explaining a row whose relaxed query cannot be written")
             .with_hint(format!("It would be this, but {fault}: {sql}")))
-    }
-
-    fn bound(&self, sql: &str) -> Result<Query> {
-        match Statement::parse(sql)?.command {
-            Command::Select { select, .. } => Binder::new(&self.asked.capture.declaration.tables, &[]).query(&select),
-            _ => Err(Error::internal("it is no query")),
-        }
     }
 
     /// The plan with the set relaxed, and the scenario's values for its parameters.
