@@ -14,9 +14,9 @@ a capture that only a later statement read. Where no guess would do, the stateme
 asks that statement's questions, then and there (`capture/src/ask/database.rs`). It knows the capture and the earlier statements, so nothing is guessed.
 
 - A place is a statement's identity (`StepId`) and the question's name in it. A named scenario's statements get new identities each time they are written out.
-- Rows are kept by place, earlier statements, inputs and capture (`statement/src/questions.rs`). The questions inside one statement share what is kept. Large results are let go.
+- Rows are kept by place, earlier statements, inputs and capture (`statement/src/questions.rs`). The questions inside one statement share what is kept. Large results are let go once their database has all its statements.
 - A capture that a question reads sees other tables as they are today, as it does anywhere else.
-- The capture's statements change a pinned version as the capture does. The question's own have today's defaults and constraints.
+- The question takes over the changes that the capture has made of its statements, and reads the captured types. The question's own have today's defaults and constraints.
 - The run gives a question's order and declared types. It used to be described again for them.
 
 ## The options

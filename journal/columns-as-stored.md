@@ -30,8 +30,11 @@ A column that has another type is not refused. A view over a capture already fol
 
 ## Earlier formats
 
-Their views and scenarios get the columns that their questions have at the upgrade (`migrate/src/calls.rs`). That takes the binder, so the node hands the migration a way to describe.
-What they had before is recorded nowhere. So there alone the text is still consulted, to refuse a view whose `COMPARE` the earlier program may have given other keys.
+Their views and scenarios get the columns that the earlier program would give their questions at the upgrade (`migrate/src/calls.rs`). That takes the binder, so the node hands the migration
+a way to describe, in which a `COMPARE` finds its keys by the rule of that format (`KeyRule`).
+
+They first got the columns of today, and words in their text told whether those might have moved. That missed a capture with a namesake, and refused any list of names beside any `DISTINCT`.
+The text now counts only if the view's own columns show that something moved before the upgrade, or if a question of format 1 cannot be described.
 
 ## What it costs
 

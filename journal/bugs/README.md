@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 935 are mended, and 74 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 948 are mended, and 65 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -18,9 +18,6 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [A role named `"10"` takes the administrator's place in `has_table_privilege`](role_named_10_takes_the_administrators_place_in_the_catalog.md) | wrong |
-| [A statement's error is lost beside a sweep that has no points](statements_error_is_lost_beside_a_sweep_without_points.md) | wrong |
-| [The upgrade from 0.4 shifts the columns of a `COMPARE` whose capture has a namesake in another schema](upgrade_shifts_a_compare_whose_capture_has_a_namesake.md) | wrong |
-| [A view with a list of names over `answer()` shows another column after renames](view_of_answer_follows_names_through_a_rename.md) | wrong |
 | [An inner join on a coarse key and a computed one takes time by the square of its rows](inner_join_on_a_computed_key_is_quadratic.md) | crash |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [A node can be resident above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
@@ -51,22 +48,16 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [Writes are slow beside a node that loses only a few packets, or has a slow link](writes_crawl_beside_a_mild_loss.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
-| [Under `ALLOW (ALL)`, a capture still fails on a row that a `WITH` query leaves out](capture_that_allows_all_still_lacks_its_fence.md) | refused |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
-| [A condition on a computed key enters a `MATERIALIZED` query, and fails below its join](condition_on_a_numeric_key_enters_a_materialized_query.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
 | [A `MERGE` of 600,000 short rows gets `53200` on 512 MiB](large_merge_is_refused_for_memory.md) | refused |
-| [Large questions in a scenario's statements are asked again and again, until it is refused](large_questions_are_asked_again_until_the_scenario_is_refused.md) | refused |
 | [A large `LIMIT` over a `UNION ALL` runs out of memory](limit_over_a_large_union_runs_out_of_memory.md) | refused |
 | [A long text on the way to a result is refused if the query has it twice](long_text_that_is_written_twice_is_refused.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A second change of a table's columns stops the `PURGE` of a capture over its view](second_change_of_columns_stops_a_purge_over_a_view.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
-| [A capture's statement is refused before a question, once its column or table has changed](statement_before_a_question_still_meets_todays_table.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
-| [A sweep describes its parameter as numeric, and then refuses a fraction for it](sweep_refuses_the_fraction_that_it_described.md) | refused |
-| [The upgrade from 0.4 refuses a sound `COMPARE BY` beside an unrelated list of names](upgrade_refuses_a_compare_by_beside_a_values_list.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [A view that `DROP COLUMN … CASCADE` spares may not be readable by a write or a scenario](view_that_cascade_spares_can_only_be_selected.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
@@ -189,6 +180,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A query with the word `version` or `current_user` in it is computed in floats, or loses its error](a_word_sends_a_query_to_another_engine.md) | Such constructs get `0A000` beside the catalog's relations. No document offered them. |
 | [`COMPARE` on an accepted capture had its sides in two editions of a time zone](accepted_capture_compares_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [An accepted capture's terms met the new rules in the `SELECT`, or in a question's axis](accepted_capture_meets_new_rules_in_a_select_or_an_axis.md) | Such a `SELECT` gets `WI001` if the tables are gone. One that takes its zones from rows is not caught, nor one around a question in `FROM`, nor a join to a capture that has the new rules. |
+| [An accepted capture's old terms met new time-zone rules in another part of a statement](accepted_capture_meets_new_rules_in_another_part.md) | Such statements are rerun or refused until the capture is refreshed. |
 | [An accepted capture took a bound parameter that was read by the new rules](accepted_capture_takes_a_parameter_of_another_edition.md) |  |
 | [An accepted capture answers a scenario that reads a changed time zone with a figure that neither edition gives](accepted_capture_takes_a_scenario_of_another_edition.md) | Such a scenario is rerun, or gets `WI001`. Only the capture's own zones are known to be unchanged, so any other counts. An accepted capture's sweeps go point by point, and it may do without cached levels. |
 | [An accepted capture's scenario took rows of a capture that goes by the new rules](accepted_capture_takes_rows_of_a_rerun_capture.md) |  |
@@ -414,6 +406,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [An explanation did not hold in PostgreSQL where ordered rows were joined before relaxed SQL numbered them](relaxed_sql_numbers_a_whole_join.md) | Such relaxed SQL is longer. That for an alias has a further join, so it is run on the pinned versions before it is returned. |
 | [An explanation did not hold in PostgreSQL where tied rows of a sorted subquery were joined to several partners](relaxed_sql_numbers_rows_too_coarsely.md) | Such a query has one more window, which is partitioned and so is spread over the nodes. Its equal rows are numbered otherwise than before, and than in a capture made before. Each such explanation costs a run of its query. Once the tables are gone that run cannot be made, so the two other differences then go unchecked. |
 | [When a relaxed join's conjuncts moved to WHERE, a bare name came to mean another column](relaxed_sql_rebinds_a_moved_name.md) |  |
+| [`relaxed_sql` showed `"as stored"(…)`](relaxed_sql_shows_the_record_of_stored_columns.md) |  |
 | [relaxed_sql did not run in PostgreSQL if a sorted branch of a UNION had NULL as a column](relaxed_sql_sorts_by_an_untyped_literal.md) |  |
 | [An explanation did not hold in PostgreSQL where relaxed SQL could not name the order of a window's ties](relaxed_sql_still_leaves_ties_open.md) | Such relaxed SQL is longer. A window with `lag` or the like computes a `row_number` too if another follows. Rows that are alike may be paired otherwise with the results of two windows than before. |
 | [A transaction that renames a view brings it back, though it has been dropped meanwhile](rename_brings_back_a_dropped_view.md) |  |
@@ -441,6 +434,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A scheduled capture stayed stale after its table was renamed](scheduled_capture_stays_stale_after_a_rename.md) | A rename alone no longer makes any capture stale. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
 | [`SEEK` cut its values to 32 bits](seek_cuts_its_values_to_32_bits.md) | A search across that limit asks its points one by one. A vector whose bounds do not prove a fit is read once more. |
+| [`SEEK` kept six digits of a `real`](seek_keeps_six_digits_of_a_real.md) |  |
 | [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | A target that is out of reach takes up to a minute, or 3 s where the range is given up. Whether it is depends on the pace of the tries, so a busy cluster may say `not_found` where an idle one says `unreachable`. |
 | [`SEEK` named neither neighbour of the crossing](seek_names_neither_neighbour.md) |  |
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
@@ -471,6 +465,8 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [`whatif.captures` called a capture fresh that the same transaction read stale](stale_is_not_of_the_snapshot.md) | A transaction that is open lists a capture that commits later as `running`. At first it did not list it at all, so one that it had seen running vanished. |
 | [A `*` of the table that a statement changes had the captured places](star_of_the_changed_table_has_the_captured_places.md) |  |
 | [A time zone in the start-up packet is ignored](start_up_time_zone_is_ignored.md) | Other clients that ask for a zone get `0A000`. |
+| [A statement's error is lost beside a sweep that has no points](statements_error_is_lost_beside_a_sweep_without_points.md) | A sweep without points fails on a faulty scenario also where it stands alone. |
+| [A statement's question computed in a column's type of today](statements_question_computes_in_todays_type.md) |  |
 | [A subquery inside FROM failed on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | Only in a second try, which tests those conditions twice. |
 | [A key that holds another key's subquery was NULL in its own subtotals](subquery_key_inside_another_key.md) | A capture that was made of such a query before has to be refreshed. [Rarer forms still differ](key_that_is_shown_twice_has_other_subtotals.md). |
 | [A key with a subquery that two grouping sets list was NULL in one](subquery_key_listed_twice.md) | A capture that was made of such a query before has to be refreshed. |
@@ -512,6 +508,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A capture that a purge could not refresh forgets that its table was renamed](unpurged_capture_forgets_a_rename.md) | A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. On five busy nodes with four dropped tables, the median went from 0.8 to 2 ms, and with 950 tables from 1–3 to 6–16 ms, or 20 during commits. With two nodes paused just after a large commit, a first answer took 1.1 s in place of under 10 ms. |
 | [After the upgrade from 0.4, a view of a `COMPARE` shows the difference under the baseline's name](upgrade_from_0_4_shifts_a_compare_views_columns.md) |  |
 | [After the upgrade, a capture was rerun over a lake's pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder or a Delta table gets `WI001` too, until it is refreshed or accepted. |
+| [The upgrade from 0.4 shifts the columns of a `COMPARE` whose capture has a namesake in another schema](upgrade_shifts_a_compare_whose_capture_has_a_namesake.md) |  |
 | [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | Such a view is described once more for each statement. The migration cannot bind, so it also refuses a view whose keys are all texts. |
 | [The upgrade from 0.4 still shifts some lists of names over a `COMPARE`](upgrade_still_shifts_a_list_of_names_over_a_compare.md) |  |
 | [The upgrade gives a view over `what_if()` in a schema the columns of a namesake in `public`](upgrade_swaps_the_columns_of_a_view_over_what_if_in_a_schema.md) | An older call with such namesakes goes by the columns of each use, until its view is made again. |
@@ -522,6 +519,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
 | [A change to a reloaded table gave a capture's baseline if it read a view of the old one](view_in_a_subquery_lifts_a_refusal.md) | One that changes the new table and itself reads the old is refused too. |
 | [A view read other columns once its capture had been replaced](view_misreads_a_replaced_capture.md) | An optional field in a view's record. A view that an earlier version made lacks it until it is made again. |
+| [A view with a list of names over `answer()` shows another column after renames](view_of_answer_follows_names_through_a_rename.md) | Reading such a view looks up those tables once more. |
 | [A view of `answer()`, or of `what_if()` in rarer spellings, swaps columns once its capture is replaced](view_of_answer_or_dollar_quoted_what_if_still_swaps_columns.md) |  |
 | [A view of `what_if()` shows one column under another's name once its capture is replaced](view_of_what_if_swaps_columns_when_its_capture_is_replaced.md) |  |
 | [A view of `COMPARE STEPWISE` shows a statement with one space more](view_shows_a_statement_with_another_space.md) |  |
@@ -866,6 +864,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
 | [An analyst's capture was refused just after she had dropped or replaced others](capture_is_refused_just_after_a_drop.md) | Where an open transaction keeps them, the refusal comes after the work and those 8 s. |
 | [After the upgrade from 0.4, a capture over pandas' periods fails with an error that names no remedy](capture_of_pandas_periods_is_not_rerun_after_the_upgrade.md) |  |
+| [Under `ALLOW (ALL)`, a capture still fails on a row that a `WITH` query leaves out](capture_that_allows_all_still_lacks_its_fence.md) | Making such a capture afresh runs its query once more. Any other is bound once more. |
 | [A capture with a long answer could not be read](capture_with_a_long_answer_cannot_be_read.md) | Such a statement is begun two or three times, as is one that cannot fit at all. |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | Such a capture is tried twice, and each refresh starts afresh. `sources()` and `trace()` bind it without the fence, and can still fail. So can a scenario that brings the first such row. `MATERIALIZED` ends all that. |
 | [Common queries on `pg_catalog` were refused once its subqueries and privileges were true](catalog_queries_newly_refused.md) | None. [Some subqueries still fail](more_small_differences_from_postgresql.md). To undo the first fix would bring back wrong nulls in their place. |
@@ -874,6 +873,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [`whatif cluster up` never started its cluster again once a node had been retired](cluster_up_fails_after_a_retirement.md) |  |
 | [`COMPARE` ignored a key of `GROUP BY` that is a number](compare_ignores_an_integer_key.md) | Where other columns told the rows apart already, the result has `plan_id` in place of three columns. `BY` gives the old ones. |
 | [`COMPARE` missed the keys of `DISTINCT` and of questions](compare_misses_the_keys_of_distinct_and_questions.md) | Such a `COMPARE` that happened to have no two rows alike now shows those columns once, as keys. |
+| [A condition on a computed key enters a `MATERIALIZED` query, and fails below its join](condition_on_a_numeric_key_enters_a_materialized_query.md) | Such a query runs twice if it fails. |
 | [`HAVING n > 0` did not spare `sum(x / n)` its error, if `n` was a plain `numeric`](condition_on_a_numeric_key_spares_no_row.md) | `HAVING min(n) > 0` of the key `n` spares the error too, where PostgreSQL raises it. |
 | [A materialised query failed on an unread column, though a contradiction inside an OR leaves it unread](contradiction_inside_an_or_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises no error, as in 0.2.2. |
 | [A materialised query failed on an unread column, though a contradiction with `NOT` leaves it unread](contradiction_with_denials_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises its error only if some row passes. |
@@ -917,6 +917,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) |  |
+| [Large questions in a scenario's statements are asked again and again, until it is refused](large_questions_are_asked_again_until_the_scenario_is_refused.md) | The questions of one capture's statements are in memory together, as in 0.4. A larger one than that quarter is still asked at each point for a second capture. |
 | [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | None where a shard fits. Each portion reads a join's other side again. |
 | [A table whose shard passes a quarter of a node's memory refuses `UNION ALL` and a large `LIMIT`](large_shard_cannot_be_read_in_a_union.md) |  |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
@@ -994,6 +995,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [sources() ran out of memory numbering the twins of a table that has none](sources_sorts_a_table_without_twins.md) | That aggregate. A table that has twins is still sorted. |
 | [A stable expression without columns failed though there was no row](stable_constant_fails_without_rows.md) | An expression that has a stable call is copied before it is folded. |
 | [A capture's statement failed on today's rows if a later one had a question](statement_before_a_question_fails_on_todays_rows.md) |  |
+| [A capture's statement is refused before a question, once its column or table has changed](statement_before_a_question_still_meets_todays_table.md) | `SHAPLEY` as such a question still binds them itself, since each subset has others before them. |
 | [A statement's large question was held once for each capture](statements_question_is_held_once_for_each_capture.md) | Such a question is asked again wherever it is needed again. |
 | [A named scenario's `INSERT … SELECT *` failed after any change to its table](stored_insert_with_a_star_fails_after_an_alter.md) |  |
 | [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
@@ -1004,6 +1006,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A sweep missed its input in a call's string](sweep_misses_its_input_in_a_calls_string.md) |  |
 | [A sweep overlooked an input that its named scenario used](sweep_overlooks_a_named_scenarios_input.md) |  |
 | [A sweep over quoted dates or NULL failed with a type error](sweep_refuses_quoted_values.md) |  |
+| [A sweep describes its parameter as numeric, and then refuses a fraction for it](sweep_refuses_the_fraction_that_it_described.md) |  |
 | [`TABLE pg_stat_activity` was a syntax error](table_of_pg_catalog_is_a_syntax_error.md) | A query on `pg_catalog` is cut into tokens once more. |
 | [With `--etcd`, a table with about forty captures could be neither purged nor dropped](table_with_forty_captures_cannot_be_purged.md) | Such a commit is tried again whenever any other change comes between its two steps. |
 | [Once 800 clones with long names pin a table, it can be neither revoked nor dropped](table_with_many_clones_takes_no_revoke.md) | The same. |
@@ -1019,6 +1022,7 @@ Each has a page: how it showed, its cause, its fix and its test. 935 are mended,
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | A sorted query's columns that can fail are folded once more while it is bound. |
 | [An unused `WITH` query failed on a constant under `EXISTS`](unused_with_fails_in_exists.md) |  |
 | [Updating a temporary table again and again uses up its user's quota](updated_temporary_table_fills_its_quota.md) | A transaction that writes to a temporary table usually takes two more round trips to the catalog. A replaced file counts for as long as one of the same write is in use. |
+| [The upgrade from 0.4 refuses a sound `COMPARE BY` beside an unrelated list of names](upgrade_refuses_a_compare_by_beside_a_values_list.md) |  |
 | [After the upgrade, a scheduled capture stayed in doubt while its tables were quiet](upgrade_shuts_out_the_readers_of_a_scheduled_capture.md) | Each such capture is made afresh just after the upgrade. |
 | [An accepted capture got `WI001` once its lake had let a file go](upgrade_silences_a_capture_whose_lake_has_moved_on.md) |  |
 | [`INSERT … VALUES … LIMIT` was a syntax error](values_with_a_limit_cannot_be_inserted.md) |  |

@@ -1,6 +1,6 @@
 # Under `ALLOW (ALL)`, a capture still fails on a row that a `WITH` query leaves out
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes to views, questions and dates
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes to views, questions and dates
 
 **Cause.** A capture gets all its fences only if making it fails without them.
 
-**Fix.** None was tried.
+**Fix.** If fences would change its plan, the query is first run without them. The capture gets them if that fails.
 
-**Test.** `bugs/open/refused/capture_that_allows_all_still_lacks_its_fence.py`.
+**Test.** `golden/computed_key_of_a_dropped_row.slt`.
 
-**Cost.** None.
+**Cost.** Making such a capture afresh runs its query once more. Any other is bound once more.

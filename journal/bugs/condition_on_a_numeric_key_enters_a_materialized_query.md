@@ -1,6 +1,6 @@
 # A condition on a computed key enters a `MATERIALIZED` query, and fails below its join
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) of the fixes
 
 **Cause.** `descend` (language/src/build/fence.rs) asks whether the condition can fail, and not the value it reads.
 
-**Fix.** For keys of `numeric`, float or interval, where [a fix](condition_on_a_numeric_key_spares_no_row.md) had just brought it about: that now takes only stored keys. With an integer key version 0.4 fails too, and nothing was tried.
+**Fix.** The fence counts the values that a condition takes along. Nearly all arithmetic can fail, and [fences for that have broken sound queries](materialized_is_no_fence.md).
+So this one is only marked, and goes up in the second try, with the gates, once the plan has failed on a row.
 
-**Test.** `golden/keys_with_several_spellings.slt`, and for what is left `bugs/open/refused/condition_on_a_numeric_key_enters_a_materialized_query.py`.
+**Test.** `golden/computed_key_of_a_dropped_row.slt`, `golden/keys_with_several_spellings.slt`.
 
-**Cost.** None.
+**Cost.** Such a query runs twice if it fails.

@@ -1,6 +1,6 @@
 # Large questions in a scenario's statements are asked again and again, until it is refused
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes to views, questions and dates
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes to views, questions and dates
 
 **Cause.** `Scope::ask` keeps no answer above `KEPT_BYTES_MAX`.
 
-**Fix.** None was tried.
+**Fix.** A database holds large rows until it has taken all its statements in, and hands them to the later questions. An exploration keeps them for further captures while all fit in a quarter of the memory for results.
 
-**Test.** `bugs/open/refused/large_questions_are_asked_again_until_the_scenario_is_refused.py`.
+**Test.** `questions::a_row_of_large_questions_does_not_nest`.
 
-**Cost.** None.
+**Cost.** The questions of one capture's statements are in memory together, as in 0.4. A larger one than that quarter is still asked at each point for a second capture.

@@ -1,6 +1,6 @@
 # A capture's statement is refused before a question, once its column or table has changed
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes to questions and editions
 
@@ -8,10 +8,9 @@ Found by: a tester (a model) of the fixes to questions and editions
 
 **Cause.** The question binds the earlier statements with today's columns. And the statement around it does not know which captures the question reads.
 
-**Fix.** None yet for these. A fourth form is mended: beside a question in `FROM`, the statement also ran on today's rows (`golden/statement_beside_another_capture.slt`).
+**Fix.** A question takes over the changes that the capture has made of the earlier statements, and binds them no second time (`Database::made_further_out`).
+A statement on a table that is gone is left to a later question, if that reads a capture which has the table.
 
-**Way round.** Refresh the capture, or write a plain subquery.
+**Test.** `golden/question_after_an_alter.slt`, `golden/statement_beside_another_capture.slt`.
 
-**Test.** `bugs/open/refused/statement_before_a_question_still_meets_todays_table.py`.
-
-**Cost.** None.
+**Cost.** `SHAPLEY` as such a question still binds them itself, since each subset has others before them.

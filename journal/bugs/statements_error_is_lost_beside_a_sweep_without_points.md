@@ -1,6 +1,6 @@
 # A statement's error is lost beside a sweep that has no points
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes to views, questions and dates
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) of the fixes to views, questions and dates
 
 **Cause.** `statements_for_tables` leaves the statement to a question that never runs it.
 
-**Fix.** None was tried.
+**Fix.** A sweep that finds no point runs the statements before the first that reads an input, and so do the questions in its `FROM`, each for its own captures. Then it is described,
+which checks the names and types of the other statements and of their questions. To run them on today's tables, as 0.4 did, would fail on rows that no capture has.
 
-**Test.** `bugs/open/wrong/statements_error_is_lost_beside_a_sweep_without_points.py`.
+**Test.** `golden/sweep_without_points.slt`.
 
-**Cost.** None.
+**Cost.** A sweep without points fails on a faulty scenario also where it stands alone.

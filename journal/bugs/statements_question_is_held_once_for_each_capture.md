@@ -8,7 +8,7 @@ Found by: a tester (a model) of the fixes to questions and editions
 
 **Cause.** Rows that were [asked at their place](../a-question-and-its-place.md) were kept until the statement ended.
 
-**Fix.** More than 1 MiB is let go once its statement has been taken in. An exploration keeps it for one capture.
+**Fix.** More than 1 MiB is let go once a capture has taken its statements in. An exploration keeps it for one capture, [or for more](large_questions_are_asked_again_until_the_scenario_is_refused.md).
 
 **Test.** `bugs/mended/statements_question_is_held_once_for_each_capture.py`.
 

@@ -1,6 +1,6 @@
 # A sweep describes its parameter as numeric, and then refuses a fraction for it
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the fixes
 
 **Cause.** [Only the description is widened](sweep_describes_a_parameter_by_its_one_whole_point.md). The value is mostly bound without a type, and at the point 1 it is read as an integer.
 
-**Fix.** None was tried.
+**Fix.** The description notes the parameters that are integers at only some points. A value for one that is no `integer` has the described type at all of them. Any other is read as before.
 
-**Way round.** Write the point `1.0`, or cast the parameter.
-
-**Test.** `bugs/open/refused/sweep_refuses_the_fraction_that_it_described.py`.
+**Test.** `parameters::a_sweep_takes_the_fraction_that_it_has_described`.
 
 **Cost.** None.

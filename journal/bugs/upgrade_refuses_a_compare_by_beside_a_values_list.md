@@ -1,6 +1,6 @@
 # The upgrade from 0.4 refuses a sound `COMPARE BY` beside an unrelated list of names
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes to views, questions and dates
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) of the fixes to views, questions and dates
 
 **Cause.** `may_go_by_place` counts any list of names, and `is_in_doubt` ignores `BY`.
 
-**Fix.** None was tried.
+**Fix.** Both are deleted. [The migration records the columns that the earlier program gave](../columns-as-stored.md#earlier-formats), and the binder refuses only who reads one that is gone.
+That also mends a list of names over a `COMPARE` of a `DISTINCT` capture whose keys are as before.
 
-**Test.** `bugs/open/refused/upgrade_refuses_a_compare_by_beside_a_values_list.py`, with 0.4's program in `EARLIER`.
+**Test.** `formats/earlier-keys.slt`.
 
 **Cost.** None.

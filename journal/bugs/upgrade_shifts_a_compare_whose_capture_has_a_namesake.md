@@ -1,6 +1,6 @@
 # The upgrade from 0.4 shifts the columns of a `COMPARE` whose capture has a namesake in another schema
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes to views, questions and dates
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) of the fixes to views, questions and dates
 
 **Cause.** If the schemas disagree, no columns are recorded, and `is_in_doubt` passes over such calls.
 
-**Fix.** None was tried.
+**Fix.** [The migration records the columns that the earlier program gave](../columns-as-stored.md#earlier-formats). If the schemas disagree and the keys have changed, each column can still be taken by its name,
+and a place on which they disagree gets `55000`.
 
-**Test.** `bugs/open/wrong/upgrade_shifts_a_compare_whose_capture_has_a_namesake.py`, with 0.4's program in `EARLIER`.
+**Test.** `formats/earlier-keys.slt`.
 
 **Cost.** None.

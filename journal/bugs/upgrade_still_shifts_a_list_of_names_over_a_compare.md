@@ -8,7 +8,7 @@ Found by: a tester (a model) of the fixes
 
 **Cause.** The migration took a last column `change` for proof that all were shown, and looked neither into strings nor at scenarios.
 
-**Fix.** All three get `55000` until they are made again, or the scenario is refreshed.
+**Fix.** All three were refused at first. They [now answer as before](../columns-as-stored.md#earlier-formats).
 
 **Test.** `formats/unrecorded-calls.slt`.
 

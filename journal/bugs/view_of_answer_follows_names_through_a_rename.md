@@ -1,6 +1,6 @@
 # A view with a list of names over `answer()` shows another column after renames
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes to views
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) of the fixes to views
 
 **Cause.** [The view finds its question's columns by their stored names](../columns-as-stored.md), and the string is read by today's.
 
-**Fix.** None was tried. Without that rule, such views swap columns whenever a capture's move, which is likelier.
+**Fix.** The record of a call also has the ids of the columns of the tables that its strings name. A stored column is then found under its former name or its present one,
+and their order tells which (`AsStored::before_renames`). So it is with `sources()`. A name that the string spells out still goes by name at each use.
 
-**Test.** `bugs/open/wrong/view_of_answer_follows_names_through_a_rename.py`.
+**Test.** `golden/view_of_answer_after_renames.slt`.
 
-**Cost.** None.
+**Cost.** Reading such a view looks up those tables once more.

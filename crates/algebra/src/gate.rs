@@ -30,7 +30,7 @@ const GROWTH_OPERATORS_MAX: usize = 4_000;
 const FENCE: &str = "whatif.fence";
 
 fn is_place_of_a_fence(node: &Plan) -> bool {
-    matches!(node, Plan::Extend { value, .. } if value.literal_text() == Some(FENCE))
+    matches!(node, Plan::Extend { value: Expr::Literal(Value::Text(text), _), .. } if &**text == FENCE)
 }
 
 fn operators(plan: &Plan) -> usize {

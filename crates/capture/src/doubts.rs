@@ -81,7 +81,7 @@ impl Doubts {
         matches!(self.rerun_under_our_zones.get(), Some(Some(_)))
     }
 
-    fn is_accepted(&self) -> bool {
+    pub(crate) fn is_accepted(&self) -> bool {
         self.accepted_under.as_ref().is_some_and(|under| !self.has_other_zones() || under == ZoneEdition::our_version())
     }
 

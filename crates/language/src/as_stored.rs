@@ -19,7 +19,7 @@ use sqlparser::ast::{self, TableFactor, VisitMut, VisitorMut};
 use sqlparser::tokenizer::Token;
 
 use crate::tokens::{raw_tokens, start};
-use crate::{Command, Kind, Mention, Rewritten, Statement, parse, quote, quote_relation, string_literal};
+use crate::{Kind, Mention, Rewritten, parse, quote, quote_relation, string_literal};
 
 const FUNCTION: &str = "as stored";
 /// Stands where a column has its type, and the renames follow it.
@@ -95,8 +95,7 @@ impl AsStored {
 
     /// A query in plain SQL, with NULL for the columns that its tables have lost. Absent if it is that already.
     pub fn spelled_out_in(query: &str) -> Option<String> {
-        let Command::Select { select, .. } = Statement::parse(query).ok()?.command else { return None };
-        let (mut tree, mut speller) = (ast::Query::clone(&select.tree()), Speller { has_changed: false });
+        let (mut tree, mut speller) = (parse::query_to_print(query).ok()?, Speller { has_changed: false });
         (tree.visit(&mut speller).is_continue() && speller.has_changed).then(|| tree.to_string())
     }
 
@@ -134,17 +133,26 @@ impl AsStored {
     /// One that the item's string spells out keeps its name, and one that a `*` brings does not. Either keeps its order, which tells
     /// two apart that have swapped their names.
     pub(crate) fn before_renames<T: Clone>(&self, now: &[(String, T)]) -> Vec<(String, T)> {
-        let (mut former, mut next) = (vec![None; now.len()], 0);
-        for (name, _) in &self.columns {
-            // `COMPARE` adds an ending.
-            let ending = |then: &str| name.strip_prefix(then).filter(|rest| rest.is_empty() || rest.starts_with('_'));
-            let others =
-                Vec::from_iter(self.renames.iter().filter_map(|(then, now)| Some([now, ending(then)?].concat())));
-            let fits = |at: &usize| former[*at].is_none() && (now[*at].0 == *name || others.contains(&now[*at].0));
-            if let Some(at) = (next..now.len()).chain(0..next).find(fits) {
-                (former[at], next) = ((!others.is_empty()).then_some(name), next.max(at + 1));
+        // Mostly all of them keep their names, or none does. A column that was added comes late.
+        let readings = [(true, false), (false, true), (true, true)].map(|(keeps, follows)| {
+            let (mut former, mut next, mut misses) = (vec![None; now.len()], 0, 0);
+            for (name, _) in self.columns.iter().filter(|_| !self.renames.is_empty()) {
+                // `COMPARE` adds an ending.
+                let ending =
+                    |then: &str| name.strip_prefix(then).filter(|rest| rest.is_empty() || rest.starts_with('_'));
+                let others =
+                    Vec::from_iter(self.renames.iter().filter_map(|(then, now)| Some([now, ending(then)?].concat())));
+                let is_it =
+                    |own: &String| (own == name && (keeps || others.is_empty())) || (follows && others.contains(own));
+                let found = (next..now.len()).chain(0..next).find(|at| former[*at].is_none() && is_it(&now[*at].0));
+                misses += usize::from(found.is_none_or(|at| at < next)) + usize::from(found.is_none());
+                if let Some(at) = found {
+                    (former[at], next) = ((!others.is_empty()).then_some(name), next.max(at + 1));
+                }
             }
-        }
+            ((misses, keeps && follows, next), former)
+        });
+        let (_, former) = readings.into_iter().min_by_key(|(fit, _)| *fit).expect("there are three");
         let named = now.iter().zip(&former).filter_map(|((name, column), own)| {
             let name = own.or((!former.contains(&Some(name))).then_some(name))?;
             Some((name.clone(), column.clone()))
@@ -188,8 +196,9 @@ impl VisitorMut for Speller {
         let mut kept = subquery.clone();
         let ast::SetExpr::Select(select) = &mut *kept.body else { return ControlFlow::Break(()) };
         for (place, (name, _)) in stored.columns.iter().enumerate() {
-            if !matches!(select.projection.get(place), Some(ExprWithAlias { alias, .. }) if alias.value == *name) {
-                let (expr, alias) = (ast::Expr::value(ast::Value::Null), ast::Ident::with_quote('"', name));
+            if !matches!(select.projection.get(place), Some(ExprWithAlias { alias, .. }) if alias.value == *name || alias.value == quote(name))
+            {
+                let (expr, alias) = (ast::Expr::value(ast::Value::Null), ast::Ident::new(quote(name)));
                 select.projection.insert(place, ExprWithAlias { expr, alias });
             }
         }

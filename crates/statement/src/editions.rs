@@ -17,11 +17,6 @@ pub struct Editions {
 }
 
 impl Editions {
-    /// The zones of this edition that it has taken so far.
-    pub fn new_rules(&self) -> &ZoneRules {
-        &self.new
-    }
-
     pub fn take_new(&mut self, rules: &ZoneRules) -> Result<()> {
         self.new = std::mem::take(&mut self.new).with(rules);
         self.check()

@@ -140,8 +140,7 @@ impl<'a> Region<'a> {
             }
             _ => {
                 let Optimizer { sources, careful } = self.optimizer;
-                let tests_null = |part: &Expr| matches!(part, Expr::Call { function: Function::IsNull, .. });
-                let is_not_in = kind == JoinKind::Anti && on.iter().all(|c| c.contains(&tests_null));
+                let is_not_in = kind == JoinKind::Anti && is_not_in(&on, &above);
                 let on = on.into_iter().map(|c| conditions::without_null_tests(c, [&left, &right], sources));
                 let on = on.collect::<Result<_>>()?;
                 self.take_apart(left, above)?;
@@ -212,6 +211,14 @@ impl<'a> Region<'a> {
             next += 1;
         }
     }
+}
+
+/// Whether an anti join is `on` one value, whose NULL a condition `above` it judges by the two counts of the other side.
+fn is_not_in(on: &[Expr], above: &[Expr]) -> bool {
+    let [Expr::Call { function: Function::Equal, args: sides, .. }] = on else { return false };
+    let tests_it =
+        |part: &Expr| matches!(part, Expr::Call { function: Function::IsNull, args, .. } if args[0] == sides[0]);
+    above.iter().any(|it| it.contains(&tests_it) && it.columns().len() > sides[0].columns().len())
 }
 
 /// The value that this condition demands of a mark, if that is all it does.

@@ -96,22 +96,20 @@ async fn answer(
     Ok(Rows { fields: query.fields, batches: answered.flow.batches, tag: None })
 }
 
-/// Has those scenarios count as not declared whose terms would meet new rules for a time zone: in these `zones` of the `SELECT`, in
-/// another capture, or in a question that has been asked.
+/// Has those scenarios count as not declared whose terms would meet new rules for a time zone: in these `zones` of the `SELECT`, or in
+/// another capture.
 fn turn_from_old_rules(call: &Call, mut zones: ZoneRules, asked: &mut [Asked]) -> Result<()> {
     for Asked { capture, .. } in asked.iter() {
         if !capture.doubts.is_accepted() || !capture.has_old_rules(&capture.polynomials.content) {
             zones = zones.with(&capture.doubts.zones.in_our_edition());
         }
     }
-    let mut editions = call.editions.lock();
-    editions.take_new(&zones)?;
     for Asked { capture, database, .. } in asked {
-        if editions.new_rules().contradict(&capture.doubts.zones) && capture.doubts.has_other_zones() {
-            database.scenario.zones = editions.new_rules().clone();
+        if zones.contradict(&capture.doubts.zones) && capture.doubts.has_other_zones() {
+            database.scenario.zones = zones.clone();
         }
     }
-    Ok(())
+    call.editions.lock().take_new(&zones)
 }
 
 /// The rows of a plan over captures, answers and tables, under a scenario. It is not yet optimised. A table that is

@@ -195,7 +195,7 @@ async fn number(rows: Batches, what: &str) -> Result<Numeric> {
 /// A cast keeps 6 digits of a `real` and 15 of a `double precision`. Those 15 drop the noise of a sum, and serve while they reach the units.
 fn as_numeric(column: &Vector, rows: usize) -> Result<Vector> {
     let is_large = |row| matches!(column.value(row), Value::Float(bits) if f64::from_bits(bits).abs() >= 1e15);
-    match column.ty() == Type::Float4 || (0..rows).any(is_large) {
+    match column.ty == Type::Float4 || (0..rows).any(is_large) {
         true => column.cast(Type::Text)?.cast(Type::Numeric),
         false => column.cast(Type::Numeric),
     }
