@@ -27,8 +27,6 @@ pub(super) struct Item {
     pub reads: Columns,
     pub defines: Vec<Column>,
     pub can_fail: bool,
-    /// Whether it is a `NOT IN`, which to PostgreSQL is no join but a cheap condition.
-    pub is_not_in: bool,
     /// The leaves and the items that lay below it.
     pub leaves_below: Range<usize>,
     pub items_below: Range<usize>,
@@ -140,7 +138,6 @@ impl<'a> Region<'a> {
             }
             _ => {
                 let Optimizer { sources, careful } = self.optimizer;
-                let is_not_in = kind == JoinKind::Anti && is_not_in(&on, &above);
                 let on = on.into_iter().map(|c| conditions::without_null_tests(c, [&left, &right], sources));
                 let on = on.collect::<Result<_>>()?;
                 self.take_apart(left, above)?;
@@ -148,7 +145,6 @@ impl<'a> Region<'a> {
                 let (own, on) = conditions::split(self.resolved(on), careful, |c| reads_only(c, &columns));
                 let right = self.optimizer.filtered(right, own)?;
                 self.add(Action::Attach { kind, right, on }, start);
-                self.items.last_mut().expect("it has just been added").is_not_in = is_not_in;
                 Ok(())
             }
         }
@@ -189,7 +185,7 @@ impl<'a> Region<'a> {
         };
         let leaves_below = start.leaf..self.leaves.len();
         let items_below = start.item..self.items.len();
-        self.items.push(Item { action, reads, defines, can_fail, is_not_in: false, leaves_below, items_below });
+        self.items.push(Item { action, reads, defines, can_fail, leaves_below, items_below });
     }
 
     /// Adds conditions that follow from the others, and that each need only one leaf.
@@ -211,14 +207,6 @@ impl<'a> Region<'a> {
             next += 1;
         }
     }
-}
-
-/// Whether an anti join is `on` one value, whose NULL a condition `above` it judges by the two counts of the other side.
-fn is_not_in(on: &[Expr], above: &[Expr]) -> bool {
-    let [Expr::Call { function: Function::Equal, args: sides, .. }] = on else { return false };
-    let tests_it =
-        |part: &Expr| matches!(part, Expr::Call { function: Function::IsNull, args, .. } if args[0] == sides[0]);
-    above.iter().any(|it| it.contains(&tests_it) && it.columns().len() > sides[0].columns().len())
 }
 
 /// The value that this condition demands of a mark, if that is all it does.
