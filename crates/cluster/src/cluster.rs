@@ -517,7 +517,7 @@ impl Cluster {
         self.machine.store.lend_reserve(lends);
     }
 
-    /// Has the nodes delete the files of the writes that a recovery has given up, which otherwise stay for long.
+    /// Has the nodes delete the files of the writes that a recovery has given up, and those that are kept for a member which is away.
     pub async fn renounce_given_up_files(&self) -> Result<()> {
         self.timed(given_up::renounce(&self.node.catalog)).await
     }

@@ -56,8 +56,8 @@ impl Remote {
     }
 
     /// Has the catalog go on from the best log that is left, or as it is if it runs. See `etcd::recover`. If there are two
-    /// catalogs, `given_up` is a node of the one that is not wanted.
-    pub async fn recover(&self, given_up: Option<String>) -> Result<Recovered> {
+    /// catalogs, `given_up` has a node of each that is not wanted.
+    pub async fn recover(&self, given_up: Vec<String>) -> Result<Recovered> {
         self.connections.invoke(&self.address, RECOVER_METHOD, given_up).await?
     }
 

@@ -23,7 +23,7 @@ pub const CONTROLLER: &str = "controller";
 pub const TICK: &str = "tick";
 /// A `u64`, absent for 0, that an operator raises to have the nodes accept a catalog that is behind what they saw.
 pub const EPOCH: &str = "epoch";
-/// Stamped by each purge once there is an [`EPOCH`]. See [`crate::replication::given_up`].
+/// Stamped by each purge. See [`crate::replication::given_up`] and `control::parting`.
 pub const RENOUNCED: &str = "renounced";
 /// Stamped by each retirement, so that two cannot each count on the other's node staying.
 pub const LAST_RETIREMENT: &str = "last-retirement";
@@ -168,6 +168,9 @@ pub struct Standing {
     pub whole_by_map: Revision,
     /// Whether it is retiring, and everything on its disk has its copies elsewhere.
     pub is_drained: bool,
+    /// Whether its disk is full, or could be before the next heartbeat is read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_short_of_room: bool,
 }
 
 /// Whether others should wait for a node. A heartbeat that does not say `Fit` waives its lease.

@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use super::parting::Parting;
 use super::watchdog::Watchdog;
 use crate::catalog::cache::ControllerSeen;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::ledger::with_checksum;
 use crate::catalog::patch::Patches;
 use crate::catalog::record::{Fitness, Heartbeat, INTERRUPTED, Revision, Standing, WriteRecord, WriteState};
+use crate::catalog::snapshot::Pin;
 use crate::catalog::view::{KnownWrite, View};
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER, Settings};
@@ -58,6 +60,8 @@ struct Controller<'a> {
     secured_interruption: Option<Revision>,
     /// Those that it has lately made to the map.
     patches: Patches,
+    /// The superseded manifests that another side may name (`parting`). While they are held, this node sees to their copies.
+    held: Vec<Arc<Pin>>,
 }
 
 struct Heard {
@@ -71,6 +75,8 @@ struct Heard {
     has_asked_before: bool,
     /// Its `busy_for` when work was last levelled.
     was_busy_for: Duration,
+    /// The revision at which the controller first found this heartbeat older than a lease.
+    silent_by: Option<Revision>,
 }
 
 /// Serves as controller whenever no other node does.
@@ -100,6 +106,7 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
                 unsteady: BTreeMap::new(),
                 secured_interruption: None,
                 patches: Patches::default(),
+                held: Vec::new(),
             }
             .serve(is_fit)
             .await;
@@ -175,7 +182,10 @@ impl Controller<'_> {
             }
             let was_busy_for =
                 before.get(address).map_or(heartbeat.busy_for, |heard| heard.was_busy_for.min(heartbeat.busy_for));
-            let heard = Heard { heartbeat, stamp: stored.stamp, since, fresh, has_asked_before, was_busy_for };
+            let is_silent = since.elapsed() > LEASE;
+            let silent_by = unchanged.and_then(|heard| heard.silent_by).or(is_silent.then_some(outcome.revision));
+            let heard =
+                Heard { heartbeat, stamp: stored.stamp, since, fresh, has_asked_before, was_busy_for, silent_by };
             self.heartbeats.insert(address.into(), heard);
         }
         let mut view = self.catalog.view();
@@ -185,8 +195,10 @@ impl Controller<'_> {
         // The heartbeats must be newer than the map: a node that came up in between has no heartbeat among them.
         if view.map_stamp == outcome.stamp(record::MAP) {
             let has_interrupted = self.interrupt_abandoned_writes(&view).await?;
-            let parting = self.unsettled_recovery(&view, &outcome);
-            let unneeded = [self.settled_writes(&view), self.unread_manifests(&view, parting)].concat();
+            let mut partings = self.silent_voters(&view, &outcome);
+            partings.extend(self.unsettled_recovery(&view, &outcome));
+            self.hold_for(&partings, &view);
+            let unneeded = [self.settled_writes(&view), self.unread_manifests(&view)].concat();
             if !unneeded.is_empty() && self.are_interruptions_secure(&view, has_interrupted).await {
                 self.forget(&unneeded).await?;
             }
@@ -395,7 +407,8 @@ impl Controller<'_> {
     fn live_heartbeats<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (&'a str, &'a Heartbeat)> {
         view.map.members.values().filter_map(|member| {
             let heard = self.heartbeats.get(&member.address)?;
-            (member.is_up() || heard.since.elapsed() < LEASE).then_some((member.address.as_str(), &heard.heartbeat))
+            (member.is_up() || heard.silent_by.is_none() || heard.since.elapsed() < LEASE)
+                .then_some((member.address.as_str(), &heard.heartbeat))
         })
     }
 
@@ -448,23 +461,46 @@ impl Controller<'_> {
         committed.into_iter().map(|(key, _)| key).chain(surplus_failures(failures.collect())).collect()
     }
 
-    /// The earliest and the latest revision at which a member may have gone on without a recovery. The operator may yet choose that
-    /// side, whose names list the files that had names then. A purge erases them all the same.
-    fn unsettled_recovery(&self, view: &View, outcome: &Outcome) -> Option<(Revision, Revision)> {
+    /// Where a member may have gone on without this catalog's recovery.
+    fn unsettled_recovery(&self, view: &View, outcome: &Outcome) -> Option<Parting> {
         let recovered = outcome.stamp(record::EPOCH);
         let staying = view.map.members.values().filter(|member| !member.retiring);
         let heard = staying.map(|member| self.heartbeats.get(&member.address));
         let unheard = heard.filter(|heard| heard.is_none_or(|heard| heard.stamp < recovered));
         let seen = unheard.map(|heard| heard.map_or(0, |heard| heard.heartbeat.recoveries)).min()?;
         let earliest = if outcome.recoveries() > seen + 1 { 0 } else { recovered };
-        (outcome.stamp(record::RENOUNCED) < recovered).then_some((earliest, recovered))
+        (outcome.stamp(record::RENOUNCED) < recovered).then_some(Parting { earliest, latest: recovered })
     }
 
-    /// The keys of the superseded manifests that can be released. Those that had a name at the `parting` count as read.
+    /// Where the catalog may have been recovered from the log of a voter that has fallen silent. It is far likelier dead, so
+    /// nothing is kept for it once writes need the room.
+    fn silent_voters(&self, view: &View, outcome: &Outcome) -> Vec<Parting> {
+        let staying = view.map.members.values().filter(|member| !member.retiring);
+        let voters = staying.filter_map(|member| self.heartbeats.get(&member.address)).filter(|it| it.heartbeat.votes);
+        let partings = voters.filter_map(|it| Some(Parting { earliest: it.heartbeat.seen, latest: it.silent_by? }));
+        let partings = Vec::from_iter(partings.filter(|it| outcome.stamp(record::RENOUNCED) <= it.earliest));
+        if partings.is_empty() || self.has_room(&view.map) { partings } else { Vec::new() }
+    }
+
+    /// Whether enough disks have room for every shard's copies.
+    fn has_room(&self, map: &Map) -> bool {
+        let is_short = |node: &NodeId| self.standing(&map.members[node]).is_some_and(|it| it.is_short_of_room);
+        let (short, others): (Vec<_>, Vec<_>) = map.up().partition(is_short);
+        short.is_empty() || (0..map.shard_count()).all(|shard| map.are_enough(shard, &others))
+    }
+
+    fn hold_for(&mut self, partings: &[Parting], view: &View) {
+        let superseded = view.state.superseded.iter().map(|(stamp, _, it)| (it.manifest, *stamp));
+        let named = superseded.filter(|(manifest, stamp)| partings.iter().any(|it| it.may_name(*manifest, *stamp)));
+        self.held = named.map(|(manifest, _)| self.catalog.pins.pin(manifest)).collect();
+    }
+
+    /// The keys of the superseded manifests that can be released.
     ///
     /// A manifest that is `carried` has its segments kept by later ones of its name. So while it is read, the first of
     /// those that is not carried stays too.
-    fn unread_manifests<'a>(&self, view: &'a View, parting: Option<(Revision, Revision)>) -> Vec<&'a String> {
+    fn unread_manifests<'a>(&self, view: &'a View) -> Vec<&'a String> {
+        let held = BTreeSet::from_iter(self.held.iter().map(|pin| pin.id));
         let pinned: BTreeSet<_> = self.live_heartbeats(view).flat_map(|(_, heartbeat)| &heartbeat.pinned).collect();
         let spans: BTreeSet<_> = self.live_heartbeats(view).filter_map(|(_, it)| it.pinned_between).collect();
         let is_spanned = |stamp: Revision| spans.iter().any(|(first, last)| (*first..=*last).contains(&stamp));
@@ -477,8 +513,7 @@ impl Controller<'_> {
             let is_pinned = pinned.contains(&superseded.manifest) || is_spanned(*stamp);
             let is_read = *stamp > seen_by_all
                 || (is_pinned && !named.contains(&superseded.manifest))
-                || parting
-                    .is_some_and(|(earliest, latest)| superseded.manifest.write().0 < latest && *stamp > earliest);
+                || held.contains(&superseded.manifest);
             let keeps_earlier = !superseded.carried && relied_on.remove(&superseded.name);
             if is_read && superseded.carried {
                 relied_on.insert(&superseded.name);

@@ -126,9 +126,9 @@ fn plan(membership: &Membership, logs: &BTreeMap<String, Survivor>, secured: Opt
 impl Voter {
     pub(super) fn recovery_router(self: Arc<Self>) -> axum::Router {
         let [recovering, reading, recalling, refounding] = [(); 4].map(|()| self.clone());
-        let recover = move |given_up: Option<String>| {
+        let recover = move |given_up: Vec<String>| {
             let voter = recovering.clone();
-            async move { Some(voter.recover(given_up.as_deref()).await) }
+            async move { Some(voter.recover(&given_up).await) }
         };
         let log = move |()| {
             let voter = reading.clone();
@@ -147,8 +147,8 @@ impl Voter {
         router.route(LOG_METHOD, method(log)).route(SEEN_METHOD, method(seen)).route(REFOUND_METHOD, method(refound))
     }
 
-    /// `given_up` is a node of the side that is to lose a `dispute`.
-    async fn recover(&self, given_up: Option<&str>) -> Result<Recovered> {
+    /// `given_up` has a node of each side that is to lose a `dispute`.
+    async fn recover(&self, given_up: &[String]) -> Result<Recovered> {
         let mut leaderless_since = self.known.lock().leaderless_since.unwrap_or_else(Instant::now);
         let (membership, reports, secured) = loop {
             let (membership, reports) = self.survey().await;
@@ -179,7 +179,7 @@ impl Voter {
         let side_to_keep = self.known.lock().side_to_keep(given_up)?;
         if let Some(other) = side_to_keep {
             let recovered =
-                self.host.connections.invoke::<_, Result<_>>(&other, RECOVER_METHOD, None::<String>).await?;
+                self.host.connections.invoke::<_, Result<_>>(&other, RECOVER_METHOD, Vec::<String>::new()).await?;
             return recovered.map_err(|error| {
                 Error::Invalid(format!(
                     "{other} has seen changes that this node's catalog lacks, and cannot go on from them ({error}). To do \

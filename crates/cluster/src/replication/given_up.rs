@@ -19,10 +19,7 @@ use crate::{Result, Segment, WriteId};
 
 /// Has every node delete the files that recoveries have given up so far, and one that is down when it returns.
 pub(crate) async fn renounce(catalog: &CatalogClient) -> Result<()> {
-    if catalog.highest_seen().epoch > 0 {
-        catalog.transact(&Transaction::default().put(record::RENOUNCED, &())).await?;
-    }
-    Ok(())
+    catalog.transact(&Transaction::default().put(record::RENOUNCED, &())).await.map(drop)
 }
 
 /// Deletes such files from this node's disk.

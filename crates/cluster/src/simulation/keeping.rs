@@ -10,6 +10,7 @@ use rand::SeedableRng;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::client::{self, all_shards, listing};
+use super::traffic::Traffic;
 use super::world::{World, address, machine_at};
 use super::{
     CALM_BETWEEN_ROUNDS, HEALS_WITHIN, ROUNDS, await_copies, await_tidy, describe, fewest_copies, for_each_seed,
@@ -598,6 +599,36 @@ async fn files_from_before_a_recovery_stay_while_a_node_may_be_on_its_other_side
         }
         sleep(MINUTE).await;
         assert!(!old.iter().any(is_kept), "{way_out}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_had_a_name_when_a_voter_fell_silent_keeps_its_copies_while_that_may_be_recovered_from() {
+    for way_out in ["return", "retirement", "purge", "full disks"] {
+        let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, Some(Traffic::default())).await;
+        let writer = node(&world, 6);
+        let old = load(&writer, "old").await;
+        world.kill(4);
+        sleep(MINUTE / 6).await;
+        let new = load(&writer, "new").await;
+        join_all(["old", "new"].map(|name| drop_name(&writer, name))).await;
+        world.fill_disk(5);
+        sleep(2 * MINUTE).await;
+        let controller = machine_at(&writer.catalog.controller_seen().unwrap().address.unwrap());
+        world.kill(controller);
+        world.start(controller);
+        sleep(MINUTE).await;
+        assert!(old.iter().all(|segment| world.copies_of(segment) >= COPIES));
+        assert!(new.iter().all(|segment| world.copies_of(segment) == 0));
+        let catalog = &node(&world, 6).catalog;
+        match way_out {
+            "return" => world.mend(),
+            "retirement" => retire(catalog, &address(4)).await.unwrap(),
+            "purge" => crate::replication::given_up::renounce(catalog).await.unwrap(),
+            _ => (0..3).for_each(|index| world.fill_disk(index)),
+        }
+        sleep(MINUTE / 4).await;
+        assert!(old.iter().all(|segment| world.copies_of(segment) == 0), "{way_out}");
     }
 }
 

@@ -69,24 +69,26 @@ impl Known {
         )))
     }
 
-    /// What the other side has settled, if it is `given_up` by name. That includes the epochs which it has kept, and whose witnesses
+    /// What the sides that are `given_up` by name have settled. That includes the epochs which they have kept, and whose witnesses
     /// may all be off. So no other recovery may make their marks void.
-    pub fn settled_by(&self, given_up: Option<&str>) -> Extents {
-        let opponents = self.opponents().filter(|_| given_up.is_some());
+    pub fn settled_by(&self, given_up: &[String]) -> Extents {
+        let opponents = self.opponents().filter(|(address, _)| given_up.contains(address));
         opponents.fold(Extents::default(), |all, (_, opponent)| all.with(&opponent.settled))
     }
 
-    /// The node that a recovery is passed on to, since only its side has something to lose. `given_up` is a node of the side
+    /// The node that a recovery is passed on to, since only its side has something to lose. `given_up` has a node of each side
     /// that the operator does not want.
-    pub fn side_to_keep(&self, given_up: Option<&str>) -> Result<Option<String>> {
-        if let Some(given_up) = given_up {
-            let is_opponent = self.opponents().any(|(address, _)| address == given_up);
-            let mistake = || Error::Invalid(format!("this node is not in dispute with {given_up}"));
-            return if is_opponent { Ok(None) } else { Err(mistake()) };
-        }
+    pub fn side_to_keep(&self, given_up: &[String]) -> Result<Option<String>> {
+        let epoch_of = |named: &String| {
+            let opponent = self.opponents().find(|(address, _)| *address == named);
+            let mistake = || Error::Invalid(format!("this node is not in dispute with {named}"));
+            opponent.map(|(_, opponent)| opponent.history.epoch).ok_or_else(mistake)
+        };
+        let given_up = given_up.iter().map(epoch_of).collect::<Result<Vec<_>>>()?;
         let (ours, mark) = (&self.membership.history, self.memory.secured.max(self.heard));
-        let may_lose = self.opponents().any(|(_, opponent)| has_something_to_lose(ours, mark, &opponent.history));
-        match self.opponents().find(|(_, opponent)| opponent.has_acknowledged) {
+        let may_lose = !given_up.is_empty()
+            || self.opponents().any(|(_, opponent)| has_something_to_lose(ours, mark, &opponent.history));
+        match self.opponents().find(|(_, it)| it.has_acknowledged && !given_up.contains(&it.history.epoch)) {
             None => Ok(None),
             Some((address, _)) if !may_lose => Ok(Some(address.clone())),
             Some((address, _)) => Err(Error::Invalid(format!(
@@ -176,7 +178,7 @@ mod tests {
                 let mut known = knowing(ours.clone(), *own_mark);
                 known.hear("other", None, theirs.clone(), *their_mark, false);
                 assert!(
-                    known.side_to_keep(None).is_err(),
+                    known.side_to_keep(&[]).is_err(),
                     "epoch {} beside {}",
                     ours.history.epoch,
                     theirs.history.epoch
@@ -189,11 +191,28 @@ mod tests {
     fn a_side_that_is_met_through_a_node_without_marks_keeps_its_claim() {
         let mut known = knowing(membership(0, &[]), mark(0, 2, 120));
         known.hear("new", None, membership(8, &[(0, 90), (7, 95)]), None, false);
-        for (given_up, is_overlooked) in [(None, true), (Some("new"), false)] {
+        for (given_up, is_overlooked) in [(vec![], true), (vec!["new".into()], false)] {
             let mut next = membership(9, &[(0, 120)]).history;
-            next.settled = next.settled.with(&known.settled_by(given_up));
+            next.settled = next.settled.with(&known.settled_by(&given_up));
             assert_eq!(next.overlooks(mark(7, 2, 95)), is_overlooked);
         }
+    }
+
+    #[test]
+    fn of_three_sides_none_is_given_up_with_another() {
+        let among_three = |secured| {
+            let mut known = knowing(membership(0, &[]), mark(0, 2, 120));
+            for address in ["second", "its neighbour"] {
+                known.hear(address, None, membership(6, &[(0, 90)]), mark(6, 2, 99), false);
+            }
+            known.hear("third", None, membership(8, &[(0, 90), (7, 95)]), secured, false);
+            known
+        };
+        let names = ["second".to_owned(), "third".to_owned()];
+        assert!(!among_three(None).settled_by(&names[..1]).cover(7, LogEnd { term: 2, index: 95 }));
+        let refusal = among_three(mark(7, 2, 95)).side_to_keep(&names[..1]).unwrap_err();
+        assert!(refusal.to_string().contains("--give-up third"));
+        assert_eq!(among_three(mark(7, 2, 95)).side_to_keep(&names), Ok(None));
     }
 
     #[test]
@@ -203,9 +222,9 @@ mod tests {
             known.hear("witness", None, membership(0, &[]), mark(0, 2, 91), false);
             known
         };
-        assert_eq!(recovered(mark(0, 2, 80)).side_to_keep(None), Ok(Some("witness".into())));
-        assert!(recovered(mark(7, 3, 95)).side_to_keep(None).is_err());
-        assert!(recovered(mark(7, 3, 95)).side_to_keep(Some("another")).is_err());
-        assert_eq!(recovered(mark(7, 3, 95)).side_to_keep(Some("witness")), Ok(None));
+        assert_eq!(recovered(mark(0, 2, 80)).side_to_keep(&[]), Ok(Some("witness".into())));
+        assert!(recovered(mark(7, 3, 95)).side_to_keep(&[]).is_err());
+        assert!(recovered(mark(7, 3, 95)).side_to_keep(&["another".into()]).is_err());
+        assert_eq!(recovered(mark(7, 3, 95)).side_to_keep(&["witness".into()]), Ok(None));
     }
 }

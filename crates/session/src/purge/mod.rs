@@ -73,6 +73,9 @@ async fn refresh_captures(call: &Call, purged: &[PinnedTable]) -> Result<()> {
             Ok(()) => {}
         }
     }
+    if let Err(error) = release_files(call).await {
+        first_failure.get_or_insert(not_refreshed("the disks", error));
+    }
     if purged.iter().any(|next| is_temporary(&next.name)) && call.transaction.temporary.has_unused_files() {
         let error = Error::new(Code::PURGED_IN_PART, "this session's temporary files may still hold deleted rows");
         first_failure.get_or_insert(error.with_hint("DISCARD TEMP removes them, with all of its temporary tables."));
@@ -110,7 +113,7 @@ struct SecondHalf {
 }
 
 async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<SecondHalf> {
-    call.dataflow.cluster.renounce_given_up_files().await.map_err(from_cluster)?;
+    release_files(call).await?;
     // Version 0.2 stored the whole message of a failure.
     let shortened = call.dataflow.cluster.shorten_failures(Error::before_any_value).await;
     let are_failures_erased = shortened.map_err(from_cluster)?;
@@ -119,6 +122,11 @@ async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<Second
         tracing::warn!("{}", failures_stay().message);
     }
     Ok(SecondHalf { captures: captures_from_before(&afresh(call).transaction, purged).await?, are_failures_erased })
+}
+
+/// Has the cluster keep no files for another catalog. That is due again after the refreshes, since a node may fall silent during them.
+async fn release_files(call: &Call) -> Result<()> {
+    call.dataflow.cluster.renounce_given_up_files().await.map_err(from_cluster)
 }
 
 /// Those that were made from older versions than these.

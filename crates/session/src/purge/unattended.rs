@@ -21,7 +21,7 @@ use statement::{Authority, Call, Canceller, Interrupt, Role, Settings, User};
 use tables::{ADMINISTRATOR, CONFLICT, Kind, Note, PinnedTable, Purge, decode, encode, from_cluster};
 use tokio::time::{Instant, sleep};
 
-use super::{afresh, begin_second_half, captures_from_before, refresh};
+use super::{afresh, begin_second_half, captures_from_before, refresh, release_files};
 use crate::engine::Engine;
 use crate::session::Session;
 
@@ -249,6 +249,9 @@ async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Vec<St
                 sleep(LOOK_AGAIN_AFTER).await;
             }
         }
+    }
+    while release_files(&call).await.is_err() {
+        sleep(LOOK_AGAIN_AFTER).await;
     }
     left
 }

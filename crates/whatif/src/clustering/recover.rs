@@ -21,12 +21,12 @@ pub struct RecoverFlags {
     /// The folder with the cluster's credentials
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
-    /// If an earlier recovery has left two catalogs, a node of the one whose changes are to be given up
+    /// If an earlier recovery has left two catalogs, a node of the one whose changes are to be given up. Repeat it for a third
     // Lets a recovery go on where two catalogs may each have acknowledged changes. Off, since it destroys one side's.
     // Give it only after the command has refused for that reason. There is no gain to measure. See
     // journal/bugs/recover_through_a_cut_off_minority_wins.md.
     #[arg(long, value_name = "HOST:PORT", requires = "via")]
-    give_up: Option<String>,
+    give_up: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -58,7 +58,7 @@ pub async fn recover(flags: &RecoverFlags) -> Result<()> {
     Ok(())
 }
 
-async fn recover_voters(node: &Remote, given_up: Option<String>) -> Result<()> {
+async fn recover_voters(node: &Remote, given_up: Vec<String>) -> Result<()> {
     if node.health().await.is_ok() {
         println!("The catalog works, so nothing was changed.");
         return report_files(node).await;
