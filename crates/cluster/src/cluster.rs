@@ -338,6 +338,17 @@ impl Cluster {
         self.node.catalog.has_stepped_aside()
     }
 
+    /// Whether this node's disk has long answered nothing.
+    pub fn has_stalled_disk(&self) -> bool {
+        self.node.watchdog.is_stalled()
+    }
+
+    /// Returns once that is so.
+    pub async fn disk_stalls(&self) {
+        fail::fail_point!("disk::stalls", |_| ());
+        self.node.watchdog.unless_stalled(std::future::pending::<()>()).await;
+    }
+
     /// Returns once the node has been closed.
     pub async fn closed(&self) {
         self.node.context.stop.cancelled().await;

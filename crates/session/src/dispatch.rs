@@ -346,8 +346,9 @@ async fn carry_out(
         Command::Backup { path } => backup::back_up(call, loader, path).boxed().await.map(Outcome::Rows),
         Command::ShowBackups(path) => backup::list(call, loader, path).boxed().await.map(Outcome::Rows),
         Command::Restore { path, number } => {
-            let purges = backup::restore(call, loader, path, *number, migrate::restored).boxed().await?;
-            purge::finish_restored(call, purges).boxed().await;
+            let restore = backup::Restore::stage(call, loader, path, *number, migrate::restored).boxed().await?;
+            purge::take_over_restored(call, restore.purges(), &restore.captures).boxed().await?;
+            restore.commit(call).boxed().await?;
             migrate::finish_restored(resolver.cluster, committed_columns).boxed().await;
             Ok(Outcome::Done("RESTORE".into()))
         }

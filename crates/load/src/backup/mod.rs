@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
-use cluster::{Change, Cluster, Link, List, Move, Names, Staged, Tree, WriteId};
+use cluster::{Change, Cluster, Link, List, Move, Names, Staged, Tree, Write, WriteId};
 use exact::{Error, Result, Type, Value};
 use language::Field;
 use statement::{Call, Rows};
@@ -198,45 +198,67 @@ pub async fn list(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
     Ok(Rows { tag: Some("SHOW"), ..Rows::of_values(listed_fields(), &rows) })
 }
 
-/// Gives an empty cluster all that a backup holds, by default the latest. Tells which purges the caller is to finish.
-pub async fn restore(
-    call: &Call,
-    loader: &Loader,
-    path: &str,
-    number: Option<u64>,
-    migrate: Migrate,
-) -> Result<Vec<(String, Purge)>> {
-    let cluster = &call.dataflow.cluster;
-    let archive = Archive::at(loader, path)?;
-    let number = match number {
-        Some(number) => number,
-        None => archive.latest().await?,
-    };
-    let backup = archive.backup(number).await?;
-    publish::clear_unfinished(call).await?;
-    publish::check_empty(&cluster.fresh_names(|_| true).await.map_err(from_cluster)?, &backup.values)?;
+/// A backup whose files an empty cluster has staged.
+pub struct Restore {
+    backup: Backup,
+    write: Write,
+    staged: Vec<Staged>,
+    changes: BTreeMap<String, Change>,
+    /// As the backup has them.
+    pub captures: Vec<Entry>,
+}
 
-    let write = call.begin(Kind::Schema, UNFINISHED_RESTORE).await?;
-    let (changes, staged) = match stage(call, loader, (path, number), &backup, write.id(), migrate).await {
-        Ok(staged) => staged,
-        Err(error) => {
-            write.discard().await;
-            return Err(error);
+impl Restore {
+    /// By default it takes the latest backup.
+    pub async fn stage(
+        call: &Call,
+        loader: &Loader,
+        path: &str,
+        number: Option<u64>,
+        migrate: Migrate,
+    ) -> Result<Restore> {
+        let cluster = &call.dataflow.cluster;
+        let archive = Archive::at(loader, path)?;
+        let number = match number {
+            Some(number) => number,
+            None => archive.latest().await?,
+        };
+        let backup = archive.backup(number).await?;
+        publish::clear_unfinished(call).await?;
+        publish::check_empty(&cluster.fresh_names(|_| true).await.map_err(from_cluster)?, &backup.values)?;
+
+        let write = call.begin(Kind::Schema, UNFINISHED_RESTORE).await?;
+        match stage(call, loader, (path, number), &backup, write.id(), migrate).await {
+            Ok((changes, staged, captures)) => Ok(Restore { backup, write, staged, changes, captures }),
+            Err(error) => {
+                write.discard().await;
+                Err(error)
+            }
         }
-    };
-    publish::publish(call, write, staged, changes, &backup.values).await?;
-    let taken_at = Value::Timestamp(backup.taken_at).to_text(Type::Timestamp).unwrap_or_default();
-    call.notice(format!("restored backup {number}, of {taken_at} UTC"));
-    if backup.shard_count != cluster.shard_count() {
-        call.notice(
+    }
+
+    /// Those that the caller is to finish, each with who sent it.
+    pub fn purges(&self) -> &[(String, Purge)] {
+        &self.backup.purges
+    }
+
+    /// Gives the cluster all that the backup holds.
+    pub async fn commit(self, call: &Call) -> Result<()> {
+        let (Restore { backup, write, staged, changes, .. }, cluster) = (self, &call.dataflow.cluster);
+        publish::publish(call, write, staged, changes, &backup.values).await?;
+        let taken_at = Value::Timestamp(backup.taken_at).to_text(Type::Timestamp).unwrap_or_default();
+        call.notice(format!("restored backup {number}, of {taken_at} UTC"));
+        if backup.shard_count != cluster.shard_count() {
+            call.notice(
             "the backup had another number of shards, so captures of sharded tables are stale; they answer as before, \
              but some more slowly, and keep a second copy of their tables until they are refreshed",
         );
+        }
+        Ok(())
     }
-    Ok(backup.purges)
 }
 
-/// Stages all the files of a backup, and gives what each name is to stand for.
+/// Stages all the files of a backup, and gives what each name is to stand for, and the captures.
 async fn stage(
     call: &Call,
     loader: &Loader,
@@ -244,7 +266,7 @@ async fn stage(
     backup: &Backup,
     write: WriteId,
     migrate: Migrate,
-) -> Result<(BTreeMap<String, Change>, Vec<Staged>)> {
+) -> Result<(BTreeMap<String, Change>, Vec<Staged>, Vec<Entry>)> {
     let (cluster, archive) = (&loader.dataflow.cluster, &Archive::at(loader, path)?);
     let moving = Move { write, shards_then: backup.shard_count, shards_now: cluster.shard_count() };
     let read = |content: Content| (0, async move { Ok((content, migrate(&archive.get(&content).await?)?)) });
@@ -291,7 +313,7 @@ async fn stage(
         };
         changes.insert(name.clone(), listing.manifest([])?);
     }
-    Ok((changes, staged))
+    Ok((changes, staged, entries.into_values().filter(|entry| entry.kind() == Kind::Capture).collect()))
 }
 
 #[cfg(test)]

@@ -20,7 +20,7 @@ use statement::{Call, Scope};
 use tables::{CONFLICT, Entry, Kind, PinnedTable, Transaction, from_cluster, is_pin};
 
 use self::unattended::Announcement;
-pub(crate) use self::unattended::{finish_restored, orphaned_captures};
+pub(crate) use self::unattended::{orphaned_captures, take_over_restored};
 use crate::outcome::Outcome;
 
 pub(crate) async fn purge(call: &Call, loader: &Loader, scope: &Scope, names: &[Name]) -> Result<Outcome> {

@@ -3,7 +3,8 @@
 //! Before its commit, a purge *announces* the captures that it is to refresh: it begins a write to each, which is never
 //! committed, and whose note describes the purge. It withdraws those writes when it ends, whether it has succeeded, failed or
 //! been cancelled. If its node dies instead, they stay in the catalog as interrupted, and the controller's node takes over.
-//! A node whose disk cannot take the refreshes leaves them in the same way, and each further takeover falls to a node by lot.
+//! A node whose disk refuses the refreshes, or stalls, leaves them in the same way, and each further takeover falls to a node by lot.
+//! A restore announces the purges that its backup fell into, also before its commit.
 //!
 //! A capture is refreshed here only if the commit was made and it is still `unpurged`, so it does no harm to finish a purge
 //! twice, or one that was never committed.
@@ -13,15 +14,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cluster::{InterruptedWrite, Write};
+use cluster::{InterruptedWrite, Names, Write};
 use exact::{Code, Error, Result};
 use futures::future::{join_all, try_join_all};
 use language::{is_temporary, quote};
+use parking_lot::Mutex;
 use statement::{Authority, Call, Canceller, Interrupt, Role, Settings, User};
-use tables::{ADMINISTRATOR, CONFLICT, Kind, Note, PinnedTable, Purge, decode, encode, from_cluster};
+use tables::{
+    ADMINISTRATOR, CONFLICT, Entry, Kind, Note, PinnedTable, Purge, UNFINISHED_RESTORE, decode, encode, from_cluster,
+};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::{afresh, begin_second_half, captures_from_before, refresh, release_files};
+use super::{afresh, begin_second_half, captures_from_before, is_from_before, refresh, release_files};
 use crate::engine::Engine;
 use crate::session::Session;
 
@@ -52,7 +57,10 @@ async fn announce(call: &Call, names: &[String], note: &Bytes) -> Result<Vec<Wri
 
 impl Announcement {
     pub async fn make(call: &Call, purged: &[PinnedTable], takeovers: u32) -> Result<Announcement> {
-        let mut names = captures_from_before(&call.transaction, purged).await?;
+        Announcement::of(captures_from_before(&call.transaction, purged).await?, call, purged, takeovers).await
+    }
+
+    async fn of(mut names: Vec<String>, call: &Call, purged: &[PinnedTable], takeovers: u32) -> Result<Announcement> {
         // A capture may yet come before the commit, so even a purge without any leaves its note, under no name.
         if names.is_empty() && purged.iter().any(|next| !is_temporary(&next.name)) {
             names.push(String::new());
@@ -74,26 +82,40 @@ impl Announcement {
 
     /// Returns at once. From now on the writes outlast a node that stops, since no client would learn of that.
     pub fn finish_unattended(mut self, call: &Call, sent_by: String, purged: Vec<PinnedTable>) {
-        let (mut writes, note) = (std::mem::take(&mut self.writes), self.note.clone());
+        let (writes, note) = (Arc::new(Mutex::new(std::mem::take(&mut self.writes))), self.note.clone());
+        let replace = |writes: &Mutex<Vec<Write>>, new| std::mem::replace(&mut *writes.lock(), new);
         let (call, may_hand_over) = (Call { notices: Arc::new(drop), ..afresh(call) }, self.takeovers < HANDOVERS_MAX);
+        let (running, ended) = oneshot::channel::<()>();
+        if self.takeovers < TAKEOVERS_MAX {
+            // Apart from the refreshes, since the disk may block their thread.
+            let (cluster, writes) = (call.dataflow.cluster.clone(), writes.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = cluster.disk_stalls() => abandon(replace(&writes, vec![])).await,
+                    _ = ended => {}
+                }
+            });
+        }
         scheduler::spawn_detached(async move {
+            let _running = running;
             loop {
                 let began = Instant::now();
                 let left = finish(call.clone(), &sent_by, &purged).await;
-                if left.is_empty() {
+                let announced = writes.lock().len();
+                if left.is_empty() || announced == 0 {
                     break;
                 } else if may_hand_over {
-                    return drop(join_all(writes.into_iter().map(Write::abandon)).await);
+                    return abandon(replace(&writes, vec![])).await;
                 }
                 // A schedule gives way to what is announced.
-                if left.len() < writes.len()
+                if left.len() < announced
                     && let Ok(fewer) = announce(&call, &left, &note).await
                 {
-                    discard(std::mem::replace(&mut writes, fewer)).await;
+                    discard(replace(&writes, fewer)).await;
                 }
                 sleep(PAUSE_MIN.max(PAUSE_IN_TRIES * began.elapsed())).await;
             }
-            discard(writes).await;
+            discard(replace(&writes, vec![])).await;
         });
     }
 }
@@ -108,6 +130,10 @@ impl Drop for Announcement {
 
 async fn discard(writes: Vec<Write>) {
     join_all(writes.into_iter().map(Write::discard)).await;
+}
+
+async fn abandon(writes: Vec<Write>) {
+    join_all(writes.into_iter().map(Write::abandon)).await;
 }
 
 /// A purge that its node has left behind.
@@ -149,7 +175,7 @@ async fn keep_taking_over(engine: Engine, accounts: Arc<dyn Authority>) {
                 0 => cluster.controller().as_deref() == Some(cluster.address()),
                 takeovers => cluster.answers_for(&format!("takeover {takeovers}")),
             };
-            if !orphans(cluster.interrupted_writes()).any(|orphan| is_ours(&orphan)) {
+            if cluster.has_stalled_disk() || !orphans(cluster.interrupted_writes()).any(|orphan| is_ours(&orphan)) {
                 continue;
             }
             // Another node may have had the turn since this one last looked.
@@ -201,23 +227,18 @@ fn with_settings_of(purge: &Purge, call: &Call) -> Call {
     })
 }
 
-/// Takes over the purges that were under way when a backup was taken, which has just been restored.
-pub(crate) async fn finish_restored(call: &Call, purges: Vec<(String, Purge)>) {
+/// Takes over the purges that were under way when a backup was taken. Its entries are about to be committed.
+pub(crate) async fn take_over_restored(call: &Call, purges: &[(String, Purge)], entries: &[Entry]) -> Result<()> {
     let administrators = Call { user: Arc::new(User::new(ADMINISTRATOR, Role::Administrator)), ..call.clone() };
     for (sent_by, purge) in purges {
-        let own = with_settings_of(&purge, &administrators);
-        match Announcement::make(&own, &purge.tables, 0).await {
-            Ok(announcement) => {
-                call.notice(
-                    "the backup was taken during a PURGE, whose captures are in whatif.pending until it is finished",
-                );
-                announcement.finish_unattended(&own, sent_by, purge.tables);
-            }
-            Err(error) => {
-                call.notice(format!("the backup was taken during a PURGE, which you must send again: {error}"))
-            }
-        }
+        let own = with_settings_of(purge, &administrators);
+        let captures = entries.iter().filter(|entry| is_from_before(entry, &purge.tables));
+        let captures = Vec::from_iter(captures.map(|entry| entry.table.name.clone()));
+        let announcement = Announcement::of(captures, &own, &purge.tables, 0).await?;
+        call.notice("the backup was taken during a PURGE, whose captures are in whatif.pending until it is finished");
+        announcement.finish_unattended(&own, sent_by.clone(), purge.tables.clone());
     }
+    Ok(())
 }
 
 /// Does the second half of a purge once its commit is settled. A capture that cannot be refreshed stays `unpurged`.
@@ -266,9 +287,12 @@ fn is_the_clusters(settings: &Settings, error: &Error) -> bool {
     }
 }
 
-/// Whether the commit has been made, or never will be. Other writes may keep a table pending, but they move it on too.
+/// Whether the commit, or that of its restore, has been made or never will be. Other writes may keep a table pending, but they move it on too.
 async fn is_settled(call: &Call, purged: &[PinnedTable]) -> Result<bool> {
     let pending = call.dataflow.cluster.pending().await.map_err(from_cluster)?;
+    if pending.names.contains(UNFINISHED_RESTORE) || pending.values.contains(Names::LAST_RESTORE) {
+        return Ok(false);
+    }
     let now = afresh(call).transaction;
     for next in purged.iter().filter(|next| pending.names.contains(&next.name)) {
         let version = now.find(&next.name).await?.and_then(|found| PinnedTable::of(&found.entry));

@@ -261,12 +261,18 @@ fn a_purge_that_a_backup_fell_into_is_finished_after_the_restore() -> Result<()>
     old.kill(0)?;
     purging.join().unwrap();
 
-    let (_new, mut client) = start(1, 1, folder.path(), "")?;
-    // The purge goes by its own settings, under which the capture fits.
-    client.execute("SET capture_budget = '1'")?;
-    client.execute(&format!("RESTORE FROM '{}'", folder.path().display()))?;
-    await_unpurged(&mut client, "0");
-    assert_eq!(client.execute("SELECT sum(n) FROM bills")?.scalar(), Some("8"));
+    for dies in [false, true] {
+        let (mut new, mut client) = start(1, 1, folder.path(), if dies { "commit::swapped=return" } else { "" })?;
+        // The purge goes by its own settings, under which the capture fits.
+        client.execute("SET capture_budget = '1'")?;
+        assert_eq!(client.execute(&format!("RESTORE FROM '{}'", folder.path().display())).is_err(), dies);
+        if dies {
+            new.restart_with(0, &[("FAILPOINTS", "")])?;
+            client = new.connect(0)?;
+        }
+        await_unpurged(&mut client, "0");
+        assert_eq!(client.execute("SELECT sum(n) FROM bills")?.scalar(), Some("8"));
+    }
     Ok(())
 }
 

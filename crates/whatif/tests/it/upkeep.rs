@@ -110,6 +110,18 @@ fn a_purge_waits_for_room_for_one_capture_and_stops_no_others_schedule() -> Resu
 }
 
 #[test]
+fn a_purge_is_handed_on_when_the_disk_stalls_under_its_refresh() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    let failpoints = "purge::committed=return(t);purge::unattended=1*pause;disk::stalls=1*return";
+    service.restart_with(0, &[("FAILPOINTS", failpoints)])?;
+    let client = &mut service.connect(0)?;
+    client.execute("CREATE TABLE t AS SELECT generate_series(1, 2) AS n")?;
+    client.execute("CREATE CAPTURE c AS SELECT sum(n) FROM t; DELETE FROM t WHERE n = 1")?;
+    assert!(client.run("PURGE TABLE t")?.is_err());
+    await_answer(client, "TABLE c", "2")
+}
+
+#[test]
 fn a_wide_table_is_purged() -> Result<()> {
     let service = Service::start(WHATIF, 1)?;
     let client = &mut service.connect(0)?;
