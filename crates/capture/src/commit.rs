@@ -261,8 +261,11 @@ impl Publishing for Commit<'_> {
 
     async fn let_through(&self) -> Result<Grounds> {
         self.call.transaction.check_history().await?;
-        let grounds = self.call.check_rights_again().await?;
-        self.call.interrupt.pass_point_of_no_return().map(|()| grounds)
+        self.call.check_rights_again().await
+    }
+
+    fn pass_point_of_no_return(&self) -> Result<()> {
+        self.call.interrupt.pass_point_of_no_return()
     }
 }
 
@@ -277,9 +280,13 @@ pub(crate) async fn amend(call: &Call, old: &Entry, change: impl Fn(&mut Entry) 
         let mut decision = Decision::of(name, entry.manifest(&current)?);
         call.transaction.check_history().await?;
         call.check_rights_again().await?.add_to(&mut decision);
-        call.interrupt.pass_point_of_no_return().map(|()| decision)
+        Ok(decision)
     };
     // Nothing is captured, so `whatif.captures` is not to list the write.
     let write = call.begin(Kind::Table, name).await?;
-    write.commit(vec![], async |names| decide(names).await.map_err(to_cluster)).await.map_err(from_cluster)
+    let refuse = || call.interrupt.pass_point_of_no_return().map_err(to_cluster);
+    write
+        .commit_unless(vec![], async |names| decide(names).await.map_err(to_cluster), &refuse)
+        .await
+        .map_err(from_cluster)
 }

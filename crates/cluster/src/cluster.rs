@@ -571,12 +571,6 @@ impl Cluster {
         self.timed(self.node.trees.has_lost_a_file(manifest)).await
     }
 
-    /// Returns once the holders of a manifest's files have read them, which after a restart takes long. A commit that pins or
-    /// borrows them would wait for that too, but when it can no longer be given up.
-    pub async fn await_holders(&self, manifest: &Snapshot) {
-        self.timed(Box::pin(self.node.trees.await_holders(manifest))).await;
-    }
-
     /// The totals of each shard in which a tree has anything.
     pub async fn heads(&self, tree: Tree) -> Result<Vec<Link>> {
         Ok(self.timed(self.node.trees.list(tree.0)).await?.links.clone())

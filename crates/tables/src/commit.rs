@@ -65,7 +65,7 @@ pub trait Committing: Sync {
     /// Stages a file with just the tail's rows. That is needed when they were merged with older ones.
     async fn cut(&self, write: WriteId, table: &Entry, tail: Tail) -> Result<NewFiles>;
 
-    /// Called before each attempt to commit. It is the last chance to refuse.
+    /// Called before each swap. It is the last chance to refuse.
     fn pass_point_of_no_return(&self) -> Result<()>;
 }
 
@@ -160,7 +160,8 @@ impl Transaction {
             };
             merge.decide(&read).await.map_err(to_cluster)
         };
-        write.commit(staged, decide).await.map_err(from_cluster)?;
+        let refuse = || statement.pass_point_of_no_return().map_err(to_cluster);
+        write.commit_unless(staged, decide, &refuse).await.map_err(from_cluster)?;
         let shards = |entry: Arc<Entry>| {
             let files = entry.relations.iter().flat_map(|relation| relation.loose_files());
             files.filter(|file| file.segment.write() == id).filter_map(File::shard).collect()
@@ -229,7 +230,7 @@ impl Merge<'_> {
         self.decision.epitaphs = epitaphs(self.dropped_by(&changes).await?);
         check_room(self.now, Vec::from_iter(self.changes.values().flatten().map(Arc::as_ref))).await?;
         self.statement.check_rights().await?.add_to(&mut self.decision);
-        self.statement.pass_point_of_no_return().map(|()| self.decision)
+        Ok(self.decision)
     }
 
     /// The entries that will have no name any more, with the rights that they had last.

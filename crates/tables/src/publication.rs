@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 use cluster::{Change, Cluster, Decision, Names, Staged, Write, WriteId};
 use exact::{Error, Result};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 
 use crate::definitions::check_room;
 use crate::dependencies::room_for;
@@ -28,7 +28,7 @@ pub struct Publication {
     pub source: Option<Found>,
 }
 
-/// What [`publish`] needs from the statement that asks for it. The last three are called in each attempt, in this order.
+/// What [`publish`] needs from the statement that asks for it. The last four are called in each attempt, in this order.
 #[async_trait]
 pub trait Publishing: Sync {
     /// Whether it may take the last of a table's room for captures.
@@ -40,8 +40,11 @@ pub trait Publishing: Sync {
     /// Gives the entry at this place what it is to keep of the `current` one. It must leave the relations alone.
     async fn merge(&self, place: usize, ours: &mut Entry, current: Option<&Entry>) -> Result<Grounds>;
 
-    /// The last chance to refuse.
+    /// Fails if the statement may no longer commit.
     async fn let_through(&self) -> Result<Grounds>;
+
+    /// The last chance to refuse.
+    fn pass_point_of_no_return(&self) -> Result<()>;
 }
 
 impl Publication {
@@ -106,9 +109,6 @@ pub async fn publish(
             return Err(error);
         }
     };
-    let borrowed = all.iter().flat_map(|each| each.tables.iter().chain(&each.source)).flat_map(|it| &it.snapshot);
-    let reading = Vec::from_iter(borrowed.map(|manifest| cluster.await_holders(manifest)));
-    join_all(reading).await;
     let staged = all.iter_mut().flat_map(|each| std::mem::take(&mut each.staged)).collect();
     let mut at_stake = vec![];
     for each in &all {
@@ -139,5 +139,9 @@ pub async fn publish(
         statement.let_through().await?.add_to(&mut decision);
         Ok(decision)
     };
-    write.commit(staged, async |names| decide(names).await.map_err(to_cluster)).await.map_err(from_cluster)
+    let refuse = || statement.pass_point_of_no_return().map_err(to_cluster);
+    write
+        .commit_unless(staged, async |names| decide(names).await.map_err(to_cluster), &refuse)
+        .await
+        .map_err(from_cluster)
 }

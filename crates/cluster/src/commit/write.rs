@@ -17,6 +17,8 @@ use crate::catalog::record::{INTERRUPTED, Revision, Superseded, WriteRecord, Wri
 use crate::catalog::snapshot::Manifest;
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
+use crate::placement::COPIES;
+use crate::replication::copies::PASSED_OVER;
 use crate::timeout::Timeout;
 use crate::{Change, Decision, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
 
@@ -25,6 +27,8 @@ const REASON_CHARS_MAX: usize = 1000;
 const TIDY_FOR: Duration = Duration::from_secs(2);
 /// More could not be proposed either.
 const DECLARED_BYTES_MAX: usize = 256 << 10;
+/// Longer than it takes to give a silent one up.
+const HOLDERS_AWAITED_FOR: Duration = Duration::from_secs(2);
 
 /// A running write. If it is dropped, the node's heartbeats stop naming it and the controller fails it.
 pub struct Write {
@@ -115,14 +119,25 @@ impl Write {
     /// Changes some names, all at once. `decide` sees the names as they are now, and is called again if another write
     /// to one of those that it changes comes between.
     pub async fn commit<Deciding: Future<Output = Result<Decision>> + Send>(
-        mut self,
+        self,
         staged: Vec<Staged>,
         decide: impl Fn(Names) -> Deciding + Send + Sync,
     ) -> Result<()> {
+        self.commit_unless(staged, decide, &|| Ok(())).await
+    }
+
+    /// The same, with a last chance to `refuse` just before each swap. Until then the commit may be dropped, and takes no effect.
+    pub async fn commit_unless<Deciding: Future<Output = Result<Decision>> + Send>(
+        mut self,
+        staged: Vec<Staged>,
+        decide: impl Fn(Names) -> Deciding + Send + Sync,
+        refuse: &(dyn Fn() -> Result<()> + Sync),
+    ) -> Result<()> {
         let mut swapped = Sent::default();
         let decide = |names| decide(names).boxed();
-        let published =
-            UNREACHABLE_TIMEOUT.scope(self.timeout.get(), Box::pin(self.publish(staged, &decide, &mut swapped))).await;
+        let published = UNREACHABLE_TIMEOUT
+            .scope(self.timeout.get(), Box::pin(self.publish(staged, &decide, refuse, &mut swapped)))
+            .await;
         self.conclude(published, swapped).await
     }
 
@@ -163,7 +178,8 @@ impl Write {
         self.tidy(&committed.set(&self.key, None)).await;
         margin.map_err(unknown)?;
         // Last of all, since a node that held a copy may be the very one that all this has waited for.
-        let secured = Box::pin(self.committer.replicator.secure_at_once(|| self.due(&swapped.promise)));
+        let secure = || self.committer.replicator.secure_at_once(|| self.due(&swapped.promise)).boxed();
+        let secured = Box::pin(self.despite_slow_holders(&swapped.promise, &secure, || ()));
         UNREACHABLE_TIMEOUT.scope(self.timeout.get(), secured).await.map_err(unknown)
     }
 
@@ -172,6 +188,7 @@ impl Write {
         &mut self,
         staged: Vec<Staged>,
         decide: &(dyn Fn(Names) -> BoxFuture<'a, Result<Decision>> + Send + Sync),
+        refuse: &(dyn Fn() -> Result<()> + Sync),
         swapped: &mut Sent,
     ) -> Result<Outcome> {
         let committer = &*self.committer.clone();
@@ -180,7 +197,7 @@ impl Write {
         committer.replicator.secure(&Vec::from_iter(secured.iter().copied())).await?;
         step("commit::secured");
         // Those before it may all be waiting for voters, and then they had better wait side by side.
-        let _turn = timeout(self.timeout.get(), committer.turn(&self.record.name).lock()).await;
+        let mut turn = timeout(self.timeout.get(), committer.turn(&self.record.name).lock()).await.ok();
         for swaps in 0..SWAPS_MAX {
             let (view, names) = committer.manifests.fresh_names(|_| true).await?;
             let decision = decide(names.clone()).await?;
@@ -226,12 +243,13 @@ impl Write {
                 swap = swap.add(&name, change).await?;
             }
             // What it borrows or pins too, for repair may take hours to get to that.
-            let unsecured =
-                Box::pin(self.due(&swap.promise)).await?.into_iter().filter(|segment| secured.insert(*segment));
-            committer.replicator.secure(&Vec::from_iter(unsecured)).await?;
+            let secure = || self.secure_rest(&swap.promise, &secured).boxed();
+            let rest = Box::pin(self.despite_slow_holders(&swap.promise, &secure, || turn = None)).await?;
+            secured.extend(rest);
             step("commit::manifest");
             // At the last moment, so that voters that were lost earlier make a refusal, and no proposal that must wait.
             committer.catalog.await_margin().await?;
+            refuse()?;
             *swapped = Sent { keys, promise: swap.promise };
             if let Some(outcome) = self.swap(swap.transaction, swaps).await? {
                 return Ok(outcome);
@@ -289,6 +307,40 @@ impl Write {
         let view = self.committer.catalog.view().without_names();
         let unvouched = self.committer.trees.unvouched(&view, promise.old.clone()).await;
         unvouched.unread.map_or_else(|| Ok(promise.new.union(&unvouched.segments).copied().collect()), Err)
+    }
+
+    /// Sees to the copies of those that are due and not yet `secured`, and gives them.
+    async fn secure_rest(&self, promise: &Promise, secured: &BTreeSet<Segment>) -> Result<Vec<Segment>> {
+        let mut rest = self.due(promise).await?;
+        rest.retain(|segment| !secured.contains(segment));
+        self.committer.replicator.secure(&rest).await.map(|_| rest)
+    }
+
+    /// A holder that has restarted reads its old files before they count, which has no bound. So once that has taken a while, a
+    /// second attempt has other nodes take its copies, and whichever has found all first will do.
+    async fn despite_slow_holders<'a, T>(
+        &self,
+        promise: &Promise,
+        secure: &(dyn Fn() -> BoxFuture<'a, Result<T>> + Sync),
+        on_delay: impl FnOnce(),
+    ) -> Result<T> {
+        let without_them = async {
+            sleep(HOLDERS_AWAITED_FOR).await;
+            on_delay();
+            let view = self.committer.catalog.view().without_names();
+            let slow = self.committer.trees.slow_holders(&view, promise.old.clone(), HOLDERS_AWAITED_FOR).await;
+            let others = Vec::from_iter(view.map.up().filter(|node| !slow.contains(node)));
+            // Once all have restarted, each copy would wait for the same reads.
+            if slow.is_empty() || slow.len() >= COPIES || others.len() < view.map.copies() {
+                return None;
+            }
+            PASSED_OVER.scope(slow, secure()).await.ok()
+        };
+        tokio::select! {
+            biased;
+            secured = secure() => secured,
+            Some(secured) = without_them, if !promise.old.is_empty() => Ok(secured),
+        }
     }
 
     pub(super) fn leave_running(&self, state: WriteState) -> Transaction {

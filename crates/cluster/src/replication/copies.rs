@@ -44,6 +44,15 @@ const OVERDUE_BYTES_A_SECOND: f64 = 200e3;
 const LOOKS_MIN: usize = 5;
 static NOBODY: BTreeSet<String> = BTreeSet::new();
 
+tokio::task_local! {
+    /// The nodes that one attempt to secure copies does without: it neither counts theirs nor offers them any.
+    pub(crate) static PASSED_OVER: BTreeSet<NodeId>;
+}
+
+pub(super) fn is_passed_over(node: NodeId) -> bool {
+    PASSED_OVER.try_with(|nodes| nodes.contains(&node)).unwrap_or(false)
+}
+
 /// Gives new segments their copies, and keeps copies for others.
 pub(crate) struct Replicator {
     context: Arc<Context>,
@@ -190,7 +199,9 @@ impl Replicator {
             for (segment, copies) in &short {
                 let unasked =
                     places(segment).into_iter().filter(|node| map.members[node].is_up() && !copies.contains(node));
-                unasked.for_each(|node| asked.entry(node).or_default().push(*segment));
+                unasked
+                    .filter(|node| !is_passed_over(*node))
+                    .for_each(|node| asked.entry(node).or_default().push(*segment));
             }
             for (segment, found) in self.peers.who_holds(view, asked, by_map, PingTimeout::Ordinary.duration()).await {
                 short.entry(segment).or_default().extend(found);
@@ -233,7 +244,7 @@ impl Replicator {
             copies.retain(|node| map.members.get(node).is_some_and(Member::keeps_copies));
             let mut untried = map.copy_targets(&segment);
             let is_away = |node| self.peers.suspicion(&map, node) > 0 && !preferred.contains(map.address(node));
-            untried.retain(|node| !(copies.contains(node) || (is_shuffled && is_away(*node))));
+            untried.retain(|node| !(copies.contains(node) || is_passed_over(*node) || (is_shuffled && is_away(*node))));
             // Adds the best node to those that have a copy or are making one.
             let mut ask_another = |hoped: &mut Vec<NodeId>| {
                 let places = untried.iter().enumerate().filter_map(|(place, &node)| {

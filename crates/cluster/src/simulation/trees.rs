@@ -281,6 +281,25 @@ async fn a_holder_that_has_yet_to_reread_its_disk_holds_up_no_append() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pin_has_others_take_the_copies_that_a_holder_is_slow_to_reread() {
+    let world = planted(5).await;
+    let (rack, other) = rack(&world);
+    // To be slow with a small one would make the node silent.
+    let write = other.committer.begin("large", Bytes::new()).await.unwrap();
+    let content = Bytes::from(vec![7; crate::disk::CHUNK_BYTES as usize]);
+    let staged = other.replicator.stage_bytes(write.id(), Place::Shard(0), content).await.unwrap();
+    let file = staged.segment();
+    let change = Change::Put { body: Bytes::new(), segments: vec![file], trees: vec![], sources: vec![] };
+    write.commit(vec![staged], async |_| Ok(Decision::of("large", change.clone()))).await.unwrap();
+    sleep(MINUTE).await;
+    world.harm(rack[0], |machine| machine.unverified = [file].into());
+    let (version, began) = (other.manifests.lookup("large").await.unwrap().unwrap(), Instant::now());
+    commit(&other, "pin", Change::Alias(version)).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(12), "{:?}", began.elapsed());
+    assert!(world.copies_of(&file) > COPIES);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pin_survives_two_losses_though_the_third_holders_file_was_damaged_while_it_was_down() {
     let world = planted(5).await;
     let (rack, other) = rack(&world);

@@ -170,7 +170,10 @@ async fn commit(
             decision.changes.entry(UNFINISHED_RESTORE.into()).or_insert(Change::Keep);
         }
         call.check_rights_again().await?.add_to(&mut decision);
-        call.interrupt.pass_point_of_no_return().map(|()| decision)
+        Ok(decision)
     };
-    Box::pin(write.commit(staged, async |now| decide(now).await.map_err(to_cluster))).await.map_err(from_cluster)
+    let refuse = || call.interrupt.pass_point_of_no_return().map_err(to_cluster);
+    Box::pin(write.commit_unless(staged, async |now| decide(now).await.map_err(to_cluster), &refuse))
+        .await
+        .map_err(from_cluster)
 }

@@ -141,4 +141,5 @@ fn a_capture_can_be_stopped_while_a_holder_reads_the_files_that_it_is_to_pin() {
     let mut client = service.connect(0).unwrap();
     client.execute("SET statement_timeout = '500ms'").unwrap();
     assert_eq!(client.run("CREATE CAPTURE signed CLONE c").unwrap().unwrap_err().code, "57014");
+    assert_eq!(client.run("PURGE TABLE t").unwrap().unwrap_err().code, "57014");
 }

@@ -8,13 +8,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::task::coop::consume_budget;
+use tokio::time::timeout;
 
 use super::{LISTS_AT_ONCE, Trees};
 use crate::catalog::view::View;
 use crate::context::UNREACHABLE_TIMEOUT;
+use crate::replication::copies::is_passed_over;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Reply, Request};
 use crate::{Error, NodeId, Place, Result, Segment, Shard, Snapshot};
@@ -56,6 +59,16 @@ pub(crate) struct Unvouched {
     pub unread: Option<Error>,
 }
 
+fn by_holder(view: &View, claims: &BTreeSet<Claim>) -> BTreeMap<NodeId, Vec<Claim>> {
+    let mut asked = BTreeMap::<NodeId, Vec<Claim>>::new();
+    for &claim in claims.iter().filter(|claim| !claim.is_of_an_index()) {
+        let holders = view.map.holders_of(&claim.segment()).iter();
+        let holders = holders.filter(|node| view.map.members[node].is_up() && !is_passed_over(**node));
+        holders.for_each(|&holder| asked.entry(holder).or_default().push(claim));
+    }
+    asked
+}
+
 impl Trees {
     /// Whatever is claimed and has not all its copies on its holders.
     pub async fn unvouched(&self, view: &View, claims: BTreeSet<Claim>) -> Unvouched {
@@ -68,11 +81,10 @@ impl Trees {
         mut claims: BTreeSet<Claim>,
         are_enough: &(dyn Fn(Shard, &[NodeId]) -> bool + Sync),
     ) -> Unvouched {
-        let is_up = |node: NodeId| view.map.members[&node].is_up();
         let mut unvouched = Unvouched::default();
         while !claims.is_empty() {
             let mut opening = Vec::new();
-            for (claim, vouchers) in self.vouchers(view, std::mem::take(&mut claims), &is_up).await {
+            for (claim, vouchers) in self.vouchers(view, std::mem::take(&mut claims)).await {
                 if claim.is_of_an_index() {
                     claims.insert(Claim::File(claim.segment()));
                 } else if are_enough(claim.segment().home(view.map.shard_count()), &vouchers) {
@@ -93,14 +105,17 @@ impl Trees {
         unvouched
     }
 
-    /// See [`crate::Cluster::await_holders`]. A silent one is not waited for twice.
-    pub async fn await_holders(&self, manifest: &Snapshot) {
-        let view = self.catalog.view().without_names();
-        let mut claims = BTreeSet::from_iter(Claim::all_of(manifest));
-        for tree in manifest.trees() {
-            claims.extend(self.beneath(Claim::List(tree.0)).await.unwrap_or_default());
+    /// The holders that have not answered for their part of the claims within so long.
+    pub async fn slow_holders(&self, view: &View, mut claims: BTreeSet<Claim>, within: Duration) -> BTreeSet<NodeId> {
+        for index in Vec::from_iter(claims.iter().copied().filter(|claim| claim.is_of_an_index())) {
+            claims.extend(self.beneath(index).await.unwrap_or_default());
         }
-        self.vouchers(&view, claims, &|node| self.peers.suspicion(&view.map, node) == 0).await;
+        let ask = async |(node, claims)| {
+            let asking =
+                self.peers.broadcast(view, vec![(node, Request::Keeps(claims))], PingTimeout::Ordinary.duration());
+            timeout(within, asking).await.is_err().then_some(node)
+        };
+        join_all(Vec::from_iter(by_holder(view, &claims).into_iter().map(ask))).await.into_iter().flatten().collect()
     }
 
     /// See [`crate::Cluster::check_lists`].
@@ -139,17 +154,8 @@ impl Trees {
         })
     }
 
-    async fn vouchers(
-        &self,
-        view: &View,
-        claims: BTreeSet<Claim>,
-        is_asked: &(dyn Fn(NodeId) -> bool + Sync),
-    ) -> BTreeMap<Claim, Vec<NodeId>> {
-        let mut asked = BTreeMap::<NodeId, Vec<Claim>>::new();
-        for &claim in claims.iter().filter(|claim| !claim.is_of_an_index()) {
-            let holders = view.map.holders_of(&claim.segment()).iter().filter(|node| is_asked(**node));
-            holders.for_each(|&holder| asked.entry(holder).or_default().push(claim));
-        }
+    async fn vouchers(&self, view: &View, claims: BTreeSet<Claim>) -> BTreeMap<Claim, Vec<NodeId>> {
+        let asked = by_holder(view, &claims);
         let mut vouchers = BTreeMap::from_iter(claims.into_iter().map(|claim| (claim, Vec::new())));
         let requests = asked.iter().map(|(&node, claims)| (node, Request::Keeps(claims.clone()))).collect();
         for (node, reply) in self.peers.broadcast(view, requests, PingTimeout::Ordinary.duration()).await {
