@@ -95,7 +95,8 @@ impl Node {
             let replicator = Replicator::new(&context, &disk, &catalog, &peers, &fetcher, &surplus, &scratch);
             let trees = Trees::new(&disk, &peers, &fetcher, &manifests, &replicator, &scratch);
             let repair = Repair::new(&disk, &catalog, &fetcher, &manifests, &surplus, &replicator, &trees);
-            let watchdog = Watchdog::new(&disk, &catalog, &peers, &repair);
+            let links = Arc::<Links>::default();
+            let watchdog = Watchdog::new(&disk, &catalog, &peers, &links, &repair);
             let committer = Committer::new(&context, &catalog, &manifests, &replicator, &trees);
             let gatherer = Gatherer::new(&context, &catalog, &peers, &repair);
             let monitor = Monitor::new(&disk, &catalog, &peers, &manifests, &repair, &replicator, &trees);
@@ -106,7 +107,7 @@ impl Node {
                 catalog,
                 senders,
                 peers,
-                links: Arc::default(),
+                links,
                 fetcher,
                 manifests,
                 scratch,
@@ -231,6 +232,9 @@ impl Responder for Node {
         let is_foreign = |to: &Envelope| to.cluster.zip(self.context.cluster()).is_some_and(|(its, ours)| its != ours);
         if envelope.is_some_and(|to| to.address != self.context.settings.address || is_foreign(to)) {
             return None;
+        }
+        if envelope.and_then(|it| it.sender.as_ref()).is_some_and(|it| it.address != self.context.settings.address) {
+            self.links.note_call_from_another();
         }
         // It may bring its sender's first heartbeat, and says itself which catalog it is meant for.
         if matches!(request, Request::Errand(_)) {

@@ -180,6 +180,8 @@ pub enum Fitness {
     Fit,
     /// Its machine hardly lets it run, its network loses packets, or its disk is slow.
     Limping,
+    /// It takes no calls, so no notice gets to it.
+    Unreached,
     /// It is about to exit.
     Leaving,
 }

@@ -290,7 +290,7 @@ impl Controller<'_> {
                     view.map.can_do_without(&member.address)
                         && (!member.is_up() || std::mem::take(&mut is_first_to_limp))
                 }
-                Fitness::Leaving => true,
+                Fitness::Unreached | Fitness::Leaving => true,
             };
             let liveness = match (member.liveness, heard.since.elapsed()) {
                 _ if heard.fresh && !steps_aside => Liveness::Up,
@@ -310,7 +310,8 @@ impl Controller<'_> {
                 moves_shards |= [liveness, member.liveness].contains(&Liveness::Lost) || retiring != member.retiring;
             }
             (member.liveness, member.retiring) = (liveness, retiring);
-            member.is_limping = liveness == Liveness::Down && heard.heartbeat.fitness == Fitness::Limping;
+            member.is_limping =
+                liveness == Liveness::Down && matches!(heard.heartbeat.fitness, Fitness::Limping | Fitness::Unreached);
             member.label.clone_from(&heard.heartbeat.label);
         }
         moves_shards

@@ -54,28 +54,35 @@ pub(crate) async fn leave(catalog: &CatalogClient) {
     catalog.backend.hand_over().await;
 }
 
-/// Has the node step aside for as long as its machine hardly lets it run, its network loses packets, or its disk is slow.
+/// Has the node step aside for as long as its machine hardly lets it run, its network loses packets or lets no call in, or its disk is slow.
 pub(crate) async fn watch_for_limping(catalog: Arc<CatalogClient>, peers: Arc<Peers>, links: Arc<Links>) {
     tokio::join!(biased; links.keep_calling(&catalog, &peers), step_aside_while_limping(&catalog, &links));
 }
 
 async fn step_aside_while_limping(catalog: &CatalogClient, links: &Links) {
-    let mut is_aside = false;
+    let mut fitness = Fitness::Fit;
     let mut contrary_windows = 0;
     loop {
         let settings = &catalog.context.settings;
         let limps = limps_for_a_window(&*settings.busy_for).await
             || links.are_lossy()
             || (catalog.context.pulse.pace.is_slow() && links.lead_to_prompt_disks());
-        let should_be_aside = limps && catalog.view().map.can_do_without(&settings.address);
-        contrary_windows = if should_be_aside == is_aside { 0 } else { contrary_windows + 1 };
-        if contrary_windows == if is_aside { WINDOWS_TO_RETURN } else { WINDOWS_TO_STEP_ASIDE } {
-            is_aside = should_be_aside;
-            contrary_windows = 0;
-            tracing::warn!(is_aside, "this node has begun or ceased to limp");
-            catalog.set_fitness(if is_aside { Fitness::Limping } else { Fitness::Fit });
+        let found = match limps && catalog.view().map.can_do_without(&settings.address) {
+            // However few the others are, they gain nothing by waiting for it.
+            _ if links.are_one_way() => Fitness::Unreached,
+            true => Fitness::Limping,
+            false => Fitness::Fit,
+        };
+        contrary_windows = if found == fitness { 0 } else { contrary_windows + 1 };
+        if contrary_windows >= if found == Fitness::Fit { WINDOWS_TO_RETURN } else { WINDOWS_TO_STEP_ASIDE } {
+            (fitness, contrary_windows) = (found, 0);
+            tracing::warn!(is_aside = fitness != Fitness::Fit, "this node has begun or ceased to limp");
+            if fitness == Fitness::Unreached {
+                tracing::error!("this node's neighbours cannot call it: look at firewalls on its --peer port");
+            }
+            catalog.set_fitness(fitness);
         }
-        if is_aside {
+        if fitness != Fitness::Fit {
             catalog.backend.hand_over().await;
         }
     }

@@ -10,6 +10,8 @@
 //! Both ends must have found the loss, or the other might just be slow to answer.
 //!
 //! The same calls tell whether the neighbours' disks are prompt, without which a slow one is nobody's fault either.
+//!
+//! A firewall may let those calls out and none in. So a node that nobody has called lately asks its neighbours to call it back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -39,9 +41,14 @@ const LATE_SCORE: u32 = 3;
 const LOSSY_SCORE: u32 = 12;
 /// So many prompt answers in a row make a link sound.
 const SOUND_AFTER: u32 = 10;
+/// A node that is up gets several calls a second.
+const CALLED_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Links([Mutex<Record>; LINKS]);
+pub(crate) struct Links {
+    records: [Mutex<Record>; LINKS],
+    last_called: Mutex<Option<Instant>>,
+}
 
 /// What a node tells those that call it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +71,7 @@ struct Record {
     is_lossy: bool,
     /// From when the other end finds the loss too, until there is none. That end stops looking once this one has stepped aside.
     takes_blame: bool,
+    cannot_call_back: bool,
     has_prompt_disk: bool,
 }
 
@@ -82,11 +90,24 @@ impl Record {
 
 impl Links {
     fn count(&self, counts: fn(&Record) -> bool) -> usize {
-        self.0.iter().filter(|link| counts(&link.lock())).count()
+        self.records.iter().filter(|link| counts(&link.lock())).count()
     }
 
     pub fn are_lossy(&self) -> bool {
         self.count(|link| link.is_lossy) > LINKS_TO_A_ZONE_MAX || self.count(|link| link.takes_blame) > 0
+    }
+
+    pub fn note_call_from_another(&self) {
+        *self.last_called.lock() = Some(Instant::now());
+    }
+
+    fn was_called(&self) -> bool {
+        self.last_called.lock().is_some_and(|at| at.elapsed() < CALLED_WITHIN)
+    }
+
+    /// Whether this node reaches its neighbours, and none reaches it.
+    pub fn are_one_way(&self) -> bool {
+        !self.was_called() && self.count(|link| link.cannot_call_back) > 1
     }
 
     pub fn lead_to_prompt_disks(&self) -> bool {
@@ -95,7 +116,7 @@ impl Links {
 
     pub fn wellness(&self, disk: &Pace) -> Wellness {
         let sound = self.count(|link| link.prompt_in_a_row >= SOUND_AFTER);
-        let lossy = self.0.iter().map(|link| link.lock()).filter(|link| link.is_lossy);
+        let lossy = self.records.iter().map(|link| link.lock()).filter(|link| link.is_lossy);
         Wellness {
             has_sound_links: 2 * sound >= self.count(|link| link.address.is_some()).max(1),
             lossy_zones: lossy.filter_map(|link| link.zone.clone()).collect(),
@@ -110,7 +131,12 @@ impl Links {
                 let view = catalog.view().without_names();
                 let neighbour = view.me.and_then(|me| neighbours(&view.map, me).get(link).copied());
                 let own_zone = view.me.and_then(|me| view.map.zone(me));
-                call(&self.0[link], &view.map, neighbour, own_zone, peers).await;
+                call(&self.records[link], &view.map, neighbour, own_zone, peers).await;
+                let has_failed = match neighbour.filter(|_| !self.was_called()) {
+                    Some(neighbour) => fails_to_call_back(view.map.address(neighbour), peers).await,
+                    None => false,
+                };
+                self.records[link].lock().cannot_call_back = has_failed;
             }
         };
         join_all((0..LINKS).map(keep_calling)).await;
@@ -138,6 +164,15 @@ async fn call(record: &Mutex<Record>, map: &Map, neighbour: Option<NodeId>, own_
     }
 }
 
+/// Whether the neighbour says that it has tried in vain.
+async fn fails_to_call_back(neighbour: &str, peers: &Arc<Peers>) -> bool {
+    let requests = vec![(vec![peers.context.settings.address.clone()], Request::Links)];
+    let ping_timeout = PingTimeout::Ordinary.duration();
+    let reply =
+        peers.ask(neighbour, Request::Relay { requests, ping_timeout, is_for_branch: false }, ping_timeout).await;
+    matches!(reply, Ok(Reply::Relayed(replies)) if replies.iter().all(Option::is_none))
+}
+
 /// The next nodes of its group that are up, those of other zones first.
 fn neighbours(map: &Map, me: NodeId) -> Vec<NodeId> {
     let mut nodes = map.group(map.members[&me].group, me);
@@ -156,7 +191,7 @@ mod tests {
     /// `!` is a late answer.
     fn are_lossy(answers: [&str; LINKS]) -> bool {
         let links = Links::default();
-        for (link, answers) in links.0.iter().zip(answers) {
+        for (link, answers) in links.records.iter().zip(answers) {
             answers.chars().for_each(|answer| link.lock().note_answer(answer == '!'));
         }
         links.are_lossy()

@@ -3,7 +3,7 @@
 //! The watchdog probes the disk. Until it has worked for a while without a break, which it has not in a new process,
 //! the node's heartbeats call it *unsteady*. A node that stays so loses its shards, as a silent one does. A disk that
 //! does not answer at all would also hold up whoever asks the node for anything, so the node then falls silent.
-//! One that reaches the catalog but not its placement group can fetch no copy, and is unsteady too.
+//! One that reaches the catalog but not its placement group can fetch no copy, and is unsteady too. So is one that takes no calls.
 //!
 //! A machine that is merely overloaded or paused must not be taken for one with a failed disk. So a stall is counted
 //! in ticks that this process was given, and begins anew whenever the disk gets any write done.
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::links::Links;
 use crate::Result;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::{Fitness, Revision};
@@ -37,6 +38,7 @@ pub(crate) struct Watchdog {
     disk: Arc<dyn Disk>,
     catalog: Arc<CatalogClient>,
     peers: Arc<Peers>,
+    links: Arc<Links>,
     repair: Arc<Repair>,
     /// Replaced when the disk answers again.
     stalled: Mutex<CancellationToken>,
@@ -47,12 +49,14 @@ impl Watchdog {
         disk: &Arc<dyn Disk>,
         catalog: &Arc<CatalogClient>,
         peers: &Arc<Peers>,
+        links: &Arc<Links>,
         repair: &Arc<Repair>,
     ) -> Arc<Watchdog> {
         Arc::new(Watchdog {
             disk: disk.clone(),
             catalog: catalog.clone(),
             peers: peers.clone(),
+            links: links.clone(),
             repair: repair.clone(),
             stalled: Mutex::default(),
         })
@@ -87,8 +91,9 @@ impl Watchdog {
             if cut_off_probes == CUT_OFF_AFTER_PROBES {
                 self.report_cut(silent.unwrap_or_default()).await;
             }
-            self.catalog.context.standing.lock().is_unsteady =
-                works_since.elapsed() < STEADY_AFTER || cut_off_probes >= CUT_OFF_AFTER_PROBES;
+            self.catalog.context.standing.lock().is_unsteady = works_since.elapsed() < STEADY_AFTER
+                || cut_off_probes >= CUT_OFF_AFTER_PROBES
+                || self.links.are_one_way();
         }
     }
 

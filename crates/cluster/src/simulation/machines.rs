@@ -146,6 +146,10 @@ impl Port {
         let to = machine_at(&envelope.address);
         DEEPEST_CALL.set(DEEPEST_CALL.get().min(stack_position()));
         super::overload::note_call(self.node, to, &request);
+        if world.machines.lock()[to].takes_no_calls {
+            sleep(CONNECTION_TIMEOUT).await;
+            return Err(reset());
+        }
         world.carry(self.node, to).await?;
         world.machines.lock()[to].notices += usize::from(request.is_hearsay());
         let peer = world.machines.lock()[to].node.clone();

@@ -148,3 +148,18 @@ async fn no_write_waits_for_a_node_behind_a_cut_link_and_neither_end_steps_aside
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_take_no_calls_step_aside_and_lose_their_shards_until_they_do() {
+    let world = watchful(0).await;
+    for closed in [vec![3], vec![], vec![1, 2], vec![]] {
+        (0..6).for_each(|index| world.harm(index, |machine| machine.takes_no_calls = closed.contains(&index)));
+        sleep(Duration::from_secs(45)).await;
+        check_aside(&world, &closed).await;
+        let began = Instant::now();
+        write(&world, 0, NAMES[0]).await;
+        assert!(began.elapsed() < Duration::from_secs(1), "{:?} beside {closed:?}", began.elapsed());
+        let map = world.serving(0).unwrap().catalog.view().map;
+        assert_eq!(map.members.keys().filter(|node| !map.holds_shards(**node)).count(), closed.len());
+    }
+}

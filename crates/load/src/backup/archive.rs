@@ -75,6 +75,11 @@ fn folder_of(home: Option<Shard>) -> String {
     home.map_or("entries".into(), |shard| format!("shards/{shard}"))
 }
 
+/// For an error over a file that is no backup yet, so that the statement has failed whatever became of it.
+pub(super) fn before_any_backup(error: Error) -> Error {
+    if error.code == Code::OUTCOME_UNKNOWN { Error::new(Code::new(b"58000"), error.message) } else { error }
+}
+
 pub(super) struct Archive {
     path: String,
     shelf: Shelf,
@@ -109,12 +114,8 @@ impl Archive {
         Ok(copied)
     }
 
-    /// For a file that is no backup yet, so that the statement has failed whatever became of it.
     async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
-        self.shelf.put(key, bytes, true).await.map(drop).map_err(self.blame()).map_err(|error| match error.code {
-            Code::OUTCOME_UNKNOWN => Error::new(Code::new(b"58000"), error.message),
-            _ => error,
-        })
+        self.shelf.put(key, bytes, true).await.map(drop).map_err(self.blame())
     }
 
     /// Verified.

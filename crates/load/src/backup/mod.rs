@@ -25,7 +25,7 @@ use language::Field;
 use statement::{Call, Rows};
 use tables::{Entry, Found, Kind, Listing, Note, Purge, UNFINISHED_RESTORE, decode, encode, from_cluster, spoken_name};
 
-use self::archive::{Archive, Backup, Content};
+use self::archive::{Archive, Backup, Content, before_any_backup};
 pub(crate) use self::reshard::Reshard;
 pub(crate) use self::transfer::Transfer;
 use self::transfer::each;
@@ -69,9 +69,9 @@ pub fn last_taken_at(cluster: &Cluster) -> Option<i64> {
 pub async fn back_up(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
     let cluster = &call.dataflow.cluster;
     let archive = Archive::at(loader, path)?;
-    let mark = archive.mark().await?;
+    let mark = archive.mark().await.map_err(before_any_backup)?;
     let adding = async {
-        let (backup, new_bytes) = save(call, loader, &archive, path, &mark).await?;
+        let (backup, new_bytes) = save(call, loader, &archive, path, &mark).await.map_err(before_any_backup)?;
         call.check_rights_again().await?;
         call.interrupt.pass_point_of_no_return()?;
         Ok::<_, Error>((archive.add(&backup, &mark).await?, backup, new_bytes))

@@ -1,6 +1,7 @@
 //! Copying files between the cluster and an archive, each shard's by one of its holders.
 //!
-//! A node that cannot use the archive, as when that is a folder on another machine, leaves its shards to the coordinator.
+//! A node that cannot use the archive, as when that is a folder on another machine, leaves its shards to the coordinator. So does
+//! one that fails to copy them, or loses sight of the archive meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,14 +10,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use cluster::{AnyTask, Link, List, Move, Place, Segment, Shard, Staged, Transplant, Tree};
 use dataflow::{Job, JobTask, Priority, Request};
-use exact::Result;
+use exact::{Code, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tables::{UNREADABLE, from_cluster, moved_item};
+use tables::{from_cluster, moved_item};
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::archive::{Archive, Content};
+use super::archive::{Archive, Content, before_any_backup};
 use crate::loader::Loader;
 
 /// For one shard. Small files wait for round trips and syncs, so many are under way together.
@@ -24,6 +25,8 @@ const FILES_AT_ONCE: usize = 16;
 const KIB_AT_ONCE: u32 = 32 << 10;
 /// A node that is cut off from a store would otherwise try it for minutes.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(5);
+/// In a row, while it copies. Its own files may keep a look waiting.
+const LOOKS_IN_VAIN_MAX: u32 = 2;
 
 /// Does something with each of some files, which have these sizes, in bounded memory.
 pub(super) async fn each<T, F: Future<Output = Result<T>>>(work: Vec<(u64, F)>) -> Result<Vec<T>> {
@@ -53,6 +56,9 @@ pub(crate) struct Transfer {
     /// Whether this node has found the mark.
     #[serde(skip)]
     sees_archive: OnceCell<bool>,
+    /// Set once it no longer does.
+    #[serde(skip)]
+    lost_archive: OnceCell<()>,
 }
 
 /// What has its copies in one shard.
@@ -83,6 +89,7 @@ impl Transfer {
             verifies: false,
             parts: BTreeMap::new(),
             sees_archive: OnceCell::new(),
+            lost_archive: OnceCell::new(),
         }
     }
 
@@ -226,9 +233,23 @@ impl Job for Transfer {
         if !*self.sees_archive.get_or_init(look).await {
             return left;
         }
-        match self.copy(loader, shard).await {
-            // The gather would take that for this node's fault. The coordinator finds the damage too, and names it.
-            Err(error) if error.code == UNREADABLE => left,
+        let keep_looking = || async {
+            let mut in_vain = 0;
+            while in_vain < LOOKS_IN_VAIN_MAX {
+                sleep(LOOK_TIMEOUT).await;
+                in_vain = if look().await { 0 } else { in_vain + 1 };
+            }
+        };
+        let copied = tokio::select! {
+            biased;
+            () = self.lost_archive.get_or_init(keep_looking) => return left,
+            copied = self.copy(loader, shard) => copied,
+        };
+        match copied {
+            // The coordinator would take a file that may not be synced for a whole one.
+            Err(error) if error.code == Code::OUTCOME_UNKNOWN => Err(before_any_backup(error)),
+            // If the fault is not this node's, the coordinator meets it too, and names it.
+            Err(error) if ![Code::UNREACHABLE, Code::OVERLOADED].contains(&error.code) => left,
             copied => copied,
         }
     }
