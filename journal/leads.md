@@ -2,10 +2,6 @@
 
 Testers (models) read each of these in the code, or saw it once. None is proved. One that repeats gets a page in [bugs/](bugs/README.md), and one that is shown to be no bug leaves this list.
 
-## Could lose data
-
-- With three sides, `--give-up` may void what all opponents have settled, and not only the one that is named (`settled_by`).
-
 ## Could be wrong
 
 - Under `DateStyle DMY`, `'{01\,04\,2026}'` and `to_date('01/04/2026' AT TIME ZONE ('UTC') || '', …)` differ from PostgreSQL beside a view.
@@ -19,7 +15,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could hang or starve
 
 - In records under faults, a `COMMIT` with a timeout of 0.9 s got `57014` after 10.2 s (seed 610583), a timeout came 5.9 s late on a very busy machine (910902), and two `WI002` came before `unreachable_timeout` (910901).
-- A capture may still be unstoppable if its link to a restarted holder is cut.
 - One lost piece voids a level that lies beside its shards, and the scans that follow starve its remaking. That may be why [scans back up](bugs/scans_back_up_during_repair.md). A trial showed it only at times, and its control has failed.
 - A capture of a `CUBE` of 12 keys with `WHY NOT` leaves its node busy long after it has returned. Five such captures, of 10 and 300 rows, did not.
 - Writes stalled for 31 and 45 s when a loss of packets moved to another zone.

@@ -1,13 +1,12 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 948 are mended, and 65 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 957 are mended, and 58 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [Giving a side up can leave a table from before the cut unreadable](giving_a_side_up_loses_files_that_it_had_replaced.md) | lost |
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
 | [Under `DateStyle DMY`, a cast of a text that ends in an interval has the month first](day_first_cast_that_ends_in_an_interval_has_the_month_first.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
@@ -24,19 +23,13 @@ Each has a page: how it showed, its cause, its fix and its test. 948 are mended,
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
-| [A `PURGE` that the controller takes over just as its disk stalls is not finished](purge_taken_over_as_the_disk_stalls_is_not_finished.md) | security |
 | [Under `ALLOW (ALL)`, a grantee may still set an id that orders rows, and so read one customer's values](rank_beside_a_groups_key_singles_out_a_customer.md) | security |
-| [A purge that a backup fell into is never finished, if the restoring node dies during its commit](restored_purge_is_lost_with_the_restoring_node.md) | security |
-| [A backup waits minutes for a node that loses S3 while it copies](backup_waits_for_a_node_that_loses_s3_midway.md) | faults |
-| [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
-| [If a firewall closes one node's `--peer` port, every write on the others takes over ten seconds](every_write_waits_for_a_closed_peer_port.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
 | [After a power cut that one voter does not survive, the cluster waits for an operator](power_cut_without_one_voter_takes_an_operator.md) | faults |
-| [Nothing stops a `PURGE` that waits for a restarted holder](purge_cannot_be_stopped_while_a_holder_reads.md) | faults |
 | [At four times the capacity of 26 nodes, some quotes get no reply within a minute](quotes_go_unanswered_in_the_overloaded_hour.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [After two losses under load, some scans are refused or wait over ten seconds](scans_back_up_during_repair.md) | faults |
@@ -108,6 +101,8 @@ Each has a page: how it showed, its cause, its fix and its test. 948 are mended,
 | [After the catalog had forgotten, a node with an older view deleted the files of new writes](forgotten_view_collects_new_writes.md) | A node that has not reached the catalog for 19 s collects nothing until it does. |
 | [An analyst could fill etcd's quota, and the cluster never answered again](full_etcd_quota_kills_cluster.md) | One more entry a second in the voters' log. |
 | [`recover --give-up` loses a table from before the split, if the side that is given up had truncated it](give_up_loses_a_table_that_the_other_side_reloaded.md) | After a recovery, dropping older data makes no room until the lost nodes are back or retired. |
+| [Giving a side up can leave a table from before the cut unreadable](giving_a_side_up_loses_files_that_it_had_replaced.md) | Until a dead voter is back or retired, what is dropped or replaced of the data from before keeps its space, and is repaired like the rest. |
+| [With three catalogs, `--give-up` gave up both others](giving_one_side_up_voids_a_third.md) |  |
 | [After a cluster grows past 24 nodes, files that no name lists are never repaired, and an open transaction loses them](growth_past_a_group_strands_unnamed_files.md) | A file that is in use and truly lost is searched for in each pass of repair. Searches share their sweeps. |
 | [Two losses while a voter retires or restarts destroy the catalog](healthy_voter_removed_before_its_successor_votes.md) | For a moment there are six voters. We now write three records of etcd's log format, which we only read before. A restart no longer gives a voter a fresh database. |
 | [A swap that outlived the failure of its write named files that had been collected](late_swap_names_collected_files.md) | While fewer than four voters are in touch, the files of dead nodes' writes and the versions that were replaced just before keep their room. Each pass of repair and each round of the controller that would free them then takes a second longer. |
@@ -694,6 +689,7 @@ Each has a page: how it showed, its cause, its fix and its test. 948 are mended,
 | [`PURGE` fills a dropped user's capture with today's rows, for whomever she had granted it to](purge_refreshes_a_dropped_users_capture.md) | Such a capture needs `REASSIGN OWNED BY pg_dropped` to keep its grants through a purge. |
 | [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
+| [A `PURGE` that the controller takes over just as its disk stalls is not finished](purge_taken_over_as_the_disk_stalls_is_not_finished.md) |  |
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
 | [Under `ALLOW (ALL)`, a window that reads only its order lets a grantee read single rows](rank_by_id_times_the_fee_singles_out_a_customer.md) | Under `ALL`, a user without the table cannot insert beneath a `LIMIT`, nor set a column that only orders, until the owner adds a line for it. |
 | [A reader's copy of a shuffle's file stays for up to a minute](readers_copy_of_a_shuffle_stays_a_minute.md) |  |
@@ -702,6 +698,7 @@ Each has a page: how it showed, its cause, its fix and its test. 948 are mended,
 | [A capture that is made beside a `PURGE` and a reload has the erased rows](reload_lets_a_capture_bring_back_purged_rows.md) | After a plain `DROP TABLE` such a statement gets `42P01`, where it used to commit a capture without its table. |
 | [`RESET ALL` undoes `SET ROLE`, so a pool's connection gets its login's rights back](reset_all_gives_up_the_role.md) |  |
 | [A purge that is finished after a restore goes by the settings of whoever restores](restored_purge_ignores_its_settings.md) |  |
+| [A purge that a backup fell into is never finished, if the restoring node dies during its commit](restored_purge_is_lost_with_the_restoring_node.md) |  |
 | [A backup that falls inside a `PURGE` restores a capture that keeps the erased customer](restored_purge_is_never_finished.md) | A new field in a backup's record. |
 | [A retired node's disk kept the replicated tables, and no `PURGE` reached them](retired_disk_keeps_purged_rows.md) | A retiring node may exit up to 15 s later. Its disk is no longer a fourth copy of the replicated tables. |
 | [A former member of a capture's owner commits `ALTER CAPTURE … ALLOW`, if a refresh came between](retried_alter_capture_forgets_its_rights.md) |  |
@@ -726,11 +723,13 @@ Each has a page: how it showed, its cause, its fix and its test. 948 are mended,
 
 | Bug | What the fix costs |
 |---|---|
+| [A backup waits minutes for a node that loses S3 while it copies](backup_waits_for_a_node_that_loses_s3_midway.md) | One small read every five seconds, on each node that copies. |
 | [A backup waits minutes for a node that cannot reach S3](backup_waits_minutes_for_a_node_without_s3.md) |  |
 | [One bad inode in a voter's folder leaves four voters for good, and each write takes ten seconds](bad_inode_of_a_voters_log_folder_slows_every_write.md) |  |
 | [A bad sector in a voter's log leaves five nodes with four voters for good](bad_sector_in_a_voters_log_is_never_mended.md) | Such a log keeps the room that was allocated for it. |
 | [A bad sector in `voter/membership` keeps a node from starting](bad_sector_in_the_membership_keeps_a_node_from_starting.md) |  |
-| [Nothing stops a capture or clone that waits for a restarted holder](capture_cannot_be_stopped_while_a_holder_reads.md) | One more round of requests to the holders for each commit of a capture. |
+| [Nothing stops a capture or clone that waits for a restarted holder](capture_cannot_be_stopped_while_a_holder_reads.md) |  |
+| [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | Such a commit may copy files that are shed again once the holder has read its own. |
 | [Queries on pg_catalog and statements on users ignore the session's `unreachable_timeout`](catalog_query_ignores_unreachable_timeout.md) | A query that first waits for its turn and then computes without a break can take up to 40 s in all. |
 | [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead](clock_jump_stops_a_schedule.md) | Until it is refreshed, such a capture's `behind` is that distance. |
 | [A node that was cloned from another's disk votes as that one](cloned_disk_votes_as_its_original.md) |  |
@@ -738,6 +737,7 @@ Each has a page: how it showed, its cause, its fix and its test. 948 are mended,
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |
 | [A relay that could not reach its placement group made the whole group seem down](cut_off_relay_hides_its_whole_group.md) | The first broadcast after a node of another group dies waits for its silence twice. |
 | [An emptied node that shared no seed with its cluster waited, and did not say for what](emptied_node_waits_without_a_word.md) |  |
+| [If a firewall closes one node's `--peer` port, every write on the others takes over ten seconds](every_write_waits_for_a_closed_peer_port.md) | None while the node is called. |
 | [If a firewall closes only a voter's client port, every write takes ten seconds, and health is well](every_write_waits_for_a_voter_whose_port_is_closed.md) | A voter that takes over 150 ms gets up to five more reads for each look at the voters. |
 | [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) |  |
 | [While S3 does not answer, no timeout or cancel stops a `COPY … TO`](export_to_a_silent_store_cannot_be_stopped.md) |  |
@@ -780,6 +780,7 @@ Each has a page: how it showed, its cause, its fix and its test. 948 are mended,
 | [A node that did not trust its etcd's certificate said only that the catalog was unreachable](own_etcds_refusal_is_called_unreachable.md) |  |
 | [After a power cut just as a vote has passed to another node, the catalog never starts, though every node is back on its own disk](power_cut_after_a_voters_removal_stops_the_catalog.md) | Such a start takes about 25 s. |
 | [A machine that had frozen and been power-cycled was never reached again](power_cycled_node_is_never_reached_again.md) |  |
+| [Nothing stops a `PURGE` that waits for a restarted holder](purge_cannot_be_stopped_while_a_holder_reads.md) |  |
 | [A query that shuffles was refused because two other nodes could not reach each other](query_refused_for_one_cut_link.md) | The answer comes only after the first attempt has timed out, in about 12 s. |
 | [Just after an outage of the catalog, a transaction that only read could get `40001`](read_only_transaction_gets_40001.md) |  |
 | [A relay that could not reach its own placement group had reads refused](read_refused_for_one_cut_off_relay.md) | While a relay is cut off, the coordinator combines that group's outputs itself. Where a task's own input is unreachable, the refusal can take twice the timeout. |
@@ -857,6 +858,7 @@ Each has a page: how it showed, its cause, its fix and its test. 948 are mended,
 | [An analyst's `what_if()` got `42P01` beside a question, if it changed a table that nothing read](analysts_what_if_loses_a_table_beside_a_question.md) |  |
 | [An archive on S3 takes objects in deeper folders for its own files](archive_on_s3_lists_what_lies_deeper.md) |  |
 | [A sweep's axis is refused if it goes by the places of a captured table's moved columns, or reads one whose type has changed](axis_is_refused_after_a_column_is_dropped.md) |  |
+| [A `BACKUP` failed if one node had the folder mounted read-only](backup_fails_beside_a_read_only_mount.md) | An archive that fails for all is tried once more before the statement fails. |
 | [A `BACKUP` whose key may list and write, but not read, fails](backup_needs_to_read_its_bucket.md) | Such a key cannot check the files that the archive has, so each backup writes them all again. |
 | [A `SELECT` with neither columns nor `FROM` was a syntax error](bare_select_is_a_syntax_error.md) |  |
 | [On a node with little memory, a lone statement could be refused for what caches held](caches_do_not_give_way.md) |  |

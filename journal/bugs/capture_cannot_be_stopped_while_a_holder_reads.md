@@ -8,8 +8,8 @@ Found by: the script of [that wait](capture_waits_for_a_restarted_holder.md)
 
 **Cause.** A commit asks the holders once it has decided what to write, and by then it can no longer be given up.
 
-**Fix.** It first asks them about its tables and its source before it decides. A holder that restarts between the two is still waited for, and so is one that has only the old terms of a capture which is no source.
+**Fix.** A commit [can be stopped until its swap](purge_cannot_be_stopped_while_a_holder_reads.md). At first it only asked the holders once more, before it decided, which left several waits out.
 
 **Test.** `waiting::a_capture_can_be_stopped_while_a_holder_reads_the_files_that_it_is_to_pin`.
 
-**Cost.** One more round of requests to the holders for each commit of a capture.
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A capture, refresh or clone waits without a bound for a restarted holder to read its disk
 
-State: open
+State: mended
 Class: faults
 Found by: a second reader of changed checks
 
@@ -8,10 +8,9 @@ Found by: a second reader of changed checks
 
 **Cause.** It is the price of [an earlier fix](capture_counts_an_unread_copy.md): a holder that has restarted reads each pinned file before it vouches for it.
 
-**Fix.** None was tried. Past a bound, the commit could have another node take a copy. But that reads the same bytes and writes them too, so it gains only beside a disk that reads slowly, and nothing once all nodes have restarted.
+**Fix.** After four seconds a second attempt has other nodes take the slow holder's copies, while the first goes on waiting. Whichever finds three verified copies of everything first will do (`despite_slow_holders` in `cluster/src/commit/write.rs`).
+The commit still takes as long as the quicker of the two. With three or more slow holders, or too few other nodes, it only waits.
 
-**Way round.** Set `statement_timeout`, which [now stops the wait](capture_cannot_be_stopped_while_a_holder_reads.md).
+**Test.** `a_pin_has_others_take_the_copies_that_a_holder_is_slow_to_reread` in `cluster/src/simulation/trees.rs`, and `bugs/timed/capture_waits_for_a_restarted_holder.py`.
 
-**Test.** `bugs/open/faults/capture_waits_for_a_restarted_holder.py`, which slows the holder's reads.
-
-**Cost.** None.
+**Cost.** Such a commit may copy files that are shed again once the holder has read its own.

@@ -1,17 +1,15 @@
 # If a firewall closes one node's `--peer` port, every write on the others takes over ten seconds
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the mends of the cluster
 
 **How it showed.** One node of six took no calls, but could make them. After 100 s each insert on another still took 10 to 20 s, and its log said nothing of its neighbours.
 
-**Likely cause.** It keeps getting a lease, and no node can bring it a notice. Its watchdog judges only the calls that it makes itself, so it never steps aside.
+**Cause.** It keeps getting a lease, and no node can bring it a notice. Its watchdog judges only the calls that it makes itself, so it never steps aside.
 
-**Fix.** None was tried. The neighbours' answers to its calls could tell it that they do not reach it.
+**Fix.** A node that nobody has called for two seconds asks its neighbours to call it back. If two of them keep trying in vain, it waives its lease and says why in its log. It then loses its shards, as one that is cut off does.
 
-**Way round.** Open the port, or stop that node.
+**Test.** `nodes_that_take_no_calls_step_aside…` in `cluster/src/simulation/stepping_aside.rs`, and `bugs/timed/every_write_waits_for_a_closed_peer_port.py`.
 
-**Test.** `bugs/open/faults/every_write_waits_for_a_closed_peer_port.py`.
-
-**Cost.** None.
+**Cost.** None while the node is called.

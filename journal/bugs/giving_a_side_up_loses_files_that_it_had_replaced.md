@@ -1,6 +1,6 @@
 # Giving a side up can leave a table from before the cut unreadable
 
-State: open
+State: mended
 Class: lost
 Found by: a tester (a model) of backups and recoveries, as a lead
 
@@ -9,11 +9,9 @@ the table was as before the cut, but some of its files were gone. The command sa
 
 **Cause.** A side that was never recovered collects as usual. It takes all three copies of a file beyond the cut, and a recovery beside a catalog that still runs.
 
-**Fix.** None was tried. That side sees just what it would see if the others were dead. So it would have to keep all that is dropped or replaced for as long as any former voter is down, and no drop would then make room.
-Short of that, `--give-up` could first list what it would leave unreadable, though the catalog that names it is stopped by then.
+**Fix.** While a voter is silent and not retired, the controller [holds all that had a name when it fell silent](../files-for-a-silent-voter.md). Two things end that early, and then the files still go:
+a `PURGE`, and a want of room for writes.
 
-**Way round.** If the first recovery has listed a table that you need, keep the other side, or stop your own and back the other up first.
+**Test.** `what_had_a_name_when_a_voter_fell_silent…` in `cluster/src/simulation/keeping.rs`, and `bugs/timed/giving_a_side_up_loses_files_that_it_had_replaced.py`.
 
-**Test.** `bugs/open/lost/giving_a_side_up_loses_files_that_it_had_replaced.py`.
-
-**Cost.** None.
+**Cost.** Until a dead voter is back or retired, what is dropped or replaced of the data from before keeps its space, and is repaired like the rest.

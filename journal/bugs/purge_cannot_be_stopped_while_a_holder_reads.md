@@ -1,6 +1,6 @@
 # Nothing stops a `PURGE` that waits for a restarted holder
 
-State: open
+State: mended
 Class: faults
 Found by: a tester (a model) of the fixes to the cluster
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) of the fixes to the cluster
 
 **Cause.** The holders of the table's old files are asked past the point of no return. Only a capture's commit calls `await_holders` before that.
 
-**Fix.** None was tried.
+**Fix.** Every commit now passes the point of no return just before its swap (`Write::commit_unless`), and `await_holders` is gone. So the waits for holders, for copies and for voters can all be stopped,
+also that for a holder behind a cut link, which `await_holders` left out.
 
-**Test.** `bugs/open/faults/purge_cannot_be_stopped_while_a_holder_reads.py`.
+**Test.** `a_capture_can_be_stopped_while_a_holder_reads…` in `whatif/tests/it/waiting.rs`, which now also purges.
 
 **Cost.** None.

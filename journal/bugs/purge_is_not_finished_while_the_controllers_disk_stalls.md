@@ -8,7 +8,7 @@ Found by: a tester (a model) of the operator's tools
 
 **Cause.** The controller's node takes such a purge over. The controller's rounds need no disk, so a stalled node kept the role.
 
-**Fix.** A node whose watchdog finds its disk stalled resigns as controller, and does not stand until the disk answers. A purge that it has taken over before that [still waits](purge_taken_over_as_the_disk_stalls_is_not_finished.md).
+**Fix.** A node whose watchdog finds its disk stalled resigns as controller, and does not stand until the disk answers. A purge that it has taken over before that [is handed on](purge_taken_over_as_the_disk_stalls_is_not_finished.md).
 
 **Test.** `simulation::keeping::a_node_whose_disk_stalls_neither_stays_nor_becomes_the_controller`.
 

@@ -1,6 +1,6 @@
 # A `PURGE` that the controller takes over just as its disk stalls is not finished
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of the fixes
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes
 
 **Cause.** [The controller resigns](purge_is_not_finished_while_the_controllers_disk_stalls.md) only after some 17 s. A purge that it has taken over by then is handed on only after an error, and a stalled disk gives none.
 
-**Fix.** None was tried. The takeover would have to be given up once the watchdog finds the stall.
+**Fix.** A node gives up the purges that it has taken over as soon as its watchdog finds the disk stalled, and takes none while it is.
 
-**Test.** `bugs/open/security/purge_taken_over_as_the_disk_stalls_is_not_finished.py`.
+**Test.** `a_purge_is_handed_on_when_the_disk_stalls_under_its_refresh` in `whatif/tests/it/upkeep.rs`, and `bugs/timed/purge_taken_over_as_the_disk_stalls_is_not_finished.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A purge that a backup fell into is never finished, if the restoring node dies during its commit
 
-State: open
+State: mended
 Class: security
 Found by: a tester (a model) of the mends of the cluster
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the mends of the cluster
 
 **Cause.** [The purge is announced](restored_purge_is_never_finished.md) only once the restore has returned.
 
-**Fix.** None was tried. It could be announced before the commit, as any purge is, if whoever takes it over first waits for the restore to be settled.
+**Fix.** It is announced before the commit, as any purge is. Whoever finishes it first waits until the restore is settled. A restore that cannot announce it fails.
 
-**Way round.** After a restore without a reply, purge the tables of the captures that `whatif.captures` has as `unpurged`.
-
-**Test.** `bugs/open/security/restored_purge_is_lost_with_the_restoring_node.py`.
+**Test.** `a_purge_that_a_backup_fell_into_is_finished_after_the_restore` in `whatif/tests/it/backups.rs`, whose node now also dies just after the swap. The script, which raced that moment, is gone.
 
 **Cost.** None.

@@ -19,6 +19,8 @@ const BALLAST_BYTES: u64 = 192 << 20;
 const RESERVE_BYTES: u64 = 2 * BALLAST_BYTES;
 /// With less than this free, the ballast is given up. A voter needs so much to start.
 const EXHAUSTED_BYTES: u64 = 128 << 20;
+/// What the catalog takes ahead for its log, rounded up.
+const FILE_AHEAD_BYTES: u64 = 80 << 20;
 /// With more than this free, no ballast is taken. A disk with so much is seldom full a moment later.
 const AMPLE_BYTES: u64 = 8 << 30;
 /// On a smaller disk the three sizes shrink in proportion.
@@ -59,7 +61,7 @@ impl Space {
 
     /// Whether the catalog should hold a whole file's room ahead: the disk is short enough for a ballast, and can spare that.
     pub fn calls_for_room_ahead(&self) -> bool {
-        let is_short = (EXHAUSTED_BYTES + BALLAST_BYTES..AMPLE_BYTES).contains(&self.free_bytes);
+        let is_short = (EXHAUSTED_BYTES + FILE_AHEAD_BYTES..AMPLE_BYTES).contains(&self.free_bytes);
         is_short && self.total_bytes >= SMALL_DISK_BYTES
     }
 
@@ -150,7 +152,7 @@ mod tests {
 
     #[test]
     fn room_for_a_whole_file_is_held_only_on_a_large_disk_that_is_short_but_not_full() {
-        let is_called_for = [8192, 8191, 320, 319].map(|free| large_disk(free).calls_for_room_ahead());
+        let is_called_for = [8192, 8191, 208, 207].map(|free| large_disk(free).calls_for_room_ahead());
         assert_eq!(is_called_for, [false, true, true, false]);
         assert!(!Space { total_bytes: 1535 * MIB, ..large_disk(1000) }.calls_for_room_ahead());
     }

@@ -200,6 +200,7 @@ pub async fn list(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
 
 /// A backup whose files an empty cluster has staged.
 pub struct Restore {
+    number: u64,
     backup: Backup,
     write: Write,
     staged: Vec<Staged>,
@@ -229,7 +230,7 @@ impl Restore {
 
         let write = call.begin(Kind::Schema, UNFINISHED_RESTORE).await?;
         match stage(call, loader, (path, number), &backup, write.id(), migrate).await {
-            Ok((changes, staged, captures)) => Ok(Restore { backup, write, staged, changes, captures }),
+            Ok((changes, staged, captures)) => Ok(Restore { number, backup, write, staged, changes, captures }),
             Err(error) => {
                 write.discard().await;
                 Err(error)
@@ -244,7 +245,7 @@ impl Restore {
 
     /// Gives the cluster all that the backup holds.
     pub async fn commit(self, call: &Call) -> Result<()> {
-        let (Restore { backup, write, staged, changes, .. }, cluster) = (self, &call.dataflow.cluster);
+        let (Restore { number, backup, write, staged, changes, .. }, cluster) = (self, &call.dataflow.cluster);
         publish::publish(call, write, staged, changes, &backup.values).await?;
         let taken_at = Value::Timestamp(backup.taken_at).to_text(Type::Timestamp).unwrap_or_default();
         call.notice(format!("restored backup {number}, of {taken_at} UTC"));

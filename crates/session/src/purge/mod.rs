@@ -73,7 +73,7 @@ async fn refresh_captures(call: &Call, purged: &[PinnedTable]) -> Result<()> {
             Ok(()) => {}
         }
     }
-    if let Err(error) = release_files(call).await {
+    if let Err(error) = release_files(call, purged).await {
         first_failure.get_or_insert(not_refreshed("the disks", error));
     }
     if purged.iter().any(|next| is_temporary(&next.name)) && call.transaction.temporary.has_unused_files() {
@@ -113,7 +113,7 @@ struct SecondHalf {
 }
 
 async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<SecondHalf> {
-    release_files(call).await?;
+    release_files(call, purged).await?;
     // Version 0.2 stored the whole message of a failure.
     let shortened = call.dataflow.cluster.shorten_failures(Error::before_any_value).await;
     let are_failures_erased = shortened.map_err(from_cluster)?;
@@ -125,7 +125,10 @@ async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<Second
 }
 
 /// Has the cluster keep no files for another catalog. That is due again after the refreshes, since a node may fall silent during them.
-async fn release_files(call: &Call) -> Result<()> {
+async fn release_files(call: &Call, purged: &[PinnedTable]) -> Result<()> {
+    if purged.iter().all(|next| is_temporary(&next.name)) {
+        return Ok(());
+    }
     call.dataflow.cluster.renounce_given_up_files().await.map_err(from_cluster)
 }
 

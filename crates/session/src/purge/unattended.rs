@@ -246,12 +246,12 @@ pub(crate) async fn take_over_restored(call: &Call, purges: &[(String, Purge)], 
 async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Vec<String> {
     let unattended = || Interrupt::new(&Canceller::default(), None);
     call.interrupt = unattended();
-    let captures = loop {
+    let (made, captures) = loop {
         if is_settled(&call, purged).await == Ok(true)
             && let Ok(made) = made_of(&call, purged).await
             && let Ok(second_half) = begin_second_half(&call, &made).await
         {
-            break second_half.captures;
+            break (made, second_half.captures);
         }
         sleep(LOOK_AGAIN_AFTER).await;
     };
@@ -271,7 +271,7 @@ async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Vec<St
             }
         }
     }
-    while release_files(&call).await.is_err() {
+    while release_files(&call, &made).await.is_err() {
         sleep(LOOK_AGAIN_AFTER).await;
     }
     left

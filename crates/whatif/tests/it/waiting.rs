@@ -135,8 +135,10 @@ fn any_number_of_unread_results_stay_within_the_limit() {
 
 #[test]
 fn a_capture_can_be_stopped_while_a_holder_reads_the_files_that_it_is_to_pin() {
-    let mut service = Service::start(WHATIF, 1).unwrap();
-    connect(&service, 0).execute("CREATE TABLE t AS SELECT 1 AS n; CREATE CAPTURE c AS SELECT sum(n) FROM t").unwrap();
+    let mut service = Service::start(WHATIF, 3).unwrap();
+    let fill =
+        "SET unreachable_timeout = '60s'; CREATE TABLE t AS SELECT 1 AS n; CREATE CAPTURE c AS SELECT sum(n) FROM t";
+    connect(&service, 0).execute(fill).unwrap();
     service.restart_with(0, &[("FAILPOINTS", "holder::vouch=return")]).unwrap();
     let mut client = service.connect(0).unwrap();
     client.execute("SET statement_timeout = '500ms'").unwrap();

@@ -1,0 +1,19 @@
+# Files are kept for a silent voter
+
+**The problem.** An operator can recover the catalog from any voter's log, and later keep that side. The other side sees only voters that seem dead, and
+[deleted files which the kept side names](bugs/giving_a_side_up_loses_files_that_it_had_replaced.md).
+
+| Option | Why, or why not |
+|---|---|
+| `--give-up` first lists what it would leave unreadable | The rows are gone by then. Not built. |
+| Keep everything while a voter is down | It has no bound, and every node caches a record of each replaced version. Not built. |
+| Keep files only while three or more nodes are away | One voter's log is enough for a recovery, and the smaller side lacks the most files. Not built. |
+| Keep what had a name when the voter fell silent | Chosen. It is at most what the cluster stored then. |
+
+The recovered side already did the same for the nodes that it had not heard from, so both now make a `Parting` (`cluster/src/control/parting.rs`). The controller holds those manifests as a reader would.
+That gives their files three copies again, so that no disk has a file which is neither repaired nor collected.
+
+Nothing is stored for it. A new controller finds the voter silent anew, and so also keeps what has been named since.
+
+**What goes first.** A cluster cannot tell a cut from a death, and two promises hold beside a dead voter. A `PURGE` erases, and a drop makes room on full disks. So nothing is kept after a purge, nor
+while too few nodes have 1 GiB to spare for a write's copies. To keep the files then would break those promises after any single loss, for the sake of a recovery that the manual warns against.
