@@ -143,6 +143,12 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | `questions::points_targets_and_questions_in_statements…`, again | It expected an axis over moved columns to be refused. It now expects the captured value. |
 | `whatif-bench refreshes` | Stricter. Two errors were always equal. They must now have the same code, unless both are about data (class 22), where the order of the terms decides. |
 
+## Commits that can be stopped
+
+| Check | What changed | The rule |
+|---|---|---|
+| `waiting::a_capture_can_be_stopped_while_a_holder_reads…` | It has three nodes in the place of one, and also purges. Its assertion is the same. | A lone node can do nothing for old files, and no longer waits to read them. |
+
 ## Questions and editions
 
 | Check | What changed | The rule |
