@@ -27,7 +27,7 @@ use crate::NodeId;
 use crate::catalog::lease::CatalogClient;
 use crate::disk::pace::Pace;
 use crate::placement::{Map, Zone};
-use crate::transport::latency::listen_for;
+use crate::transport::latency::{PingTimeout, listen_for};
 use crate::transport::message::{Reply, Request};
 use crate::transport::peers::Peers;
 
