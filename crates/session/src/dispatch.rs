@@ -266,6 +266,10 @@ async fn run_resolved(
         check_statements(resolver, &create.what_if).boxed().await?;
     }
     scope.is_in_from = depth > 0;
+    let hold = match call.is_held {
+        true => Some(call.transaction.hold(scope.stored.values_mut().collect()).boxed().await?),
+        false => None,
+    };
     let scope = Arc::new(scope);
     if let Command::Explore { how, select, .. } = &statement.command {
         // It asks its scenarios as its rows are read, and until then keeps the snapshot of all names.
@@ -276,7 +280,7 @@ async fn run_resolved(
     }
     let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
     let outcome = match carry_out(call, loader, resolver, &scope, &what_if, resolved, recipient).await? {
-        Outcome::Rows(rows) if call.is_held => Outcome::Rows(keeping_own_files(call, &scope, rows)),
+        Outcome::Rows(rows) if call.is_held => Outcome::Rows(keeping_own_files(hold, rows)),
         outcome => outcome,
     };
     let shape = match &statement.command {
@@ -290,9 +294,7 @@ async fn run_resolved(
 }
 
 /// The same rows, which can still be read after the commit of a transaction whose tables have no manifest.
-fn keeping_own_files(call: &Call, scope: &Scope, rows: Rows) -> Rows {
-    let own = scope.stored.values().filter(|found| found.snapshot.is_none());
-    let hold = call.transaction.hold(own.map(|found| found.entry.clone()).collect());
+fn keeping_own_files(hold: Option<Arc<tables::Hold>>, rows: Rows) -> Rows {
     let with_hold = move |batch| {
         let _kept = &hold;
         batch

@@ -41,6 +41,14 @@ impl Listing {
         Listing { drafts: entry.trees().iter().map(|tree| drafts[tree].clone()).collect(), entry }
     }
 
+    pub(crate) fn of_committed_lists(entry: Entry) -> Listing {
+        Listing { entry, drafts: vec![] }
+    }
+
+    pub(crate) fn trees(&self) -> Vec<Draft> {
+        self.entry.trees_among(&self.drafts)
+    }
+
     /// As [`Entry::manifest`].
     pub fn manifest<'a>(&self, sources: impl IntoIterator<Item = &'a Found>) -> Result<Change> {
         self.entry.manifest_with(&self.drafts, sources)
@@ -68,13 +76,16 @@ impl Entry {
     }
 
     fn unchecked_manifest(&self, drafts: &[Draft], sources: Vec<cluster::Snapshot>) -> Change {
+        let (segments, trees) = (Vec::from_iter(self.segments()), self.trees_among(drafts));
+        Change::Put { body: encode(self), segments, trees, sources }
+    }
+
+    fn trees_among(&self, drafts: &[Draft]) -> Vec<Draft> {
         let listed = || self.relations.iter().filter_map(|relation| relation.listed.as_ref());
         assert!(listed().all(|listed| listed.replaced.is_empty()), "a file that is gone has been taken off its list");
-        let segments = Vec::from_iter(self.segments());
         let draft_of =
             |tree| drafts.iter().find(|it| it.tree() == tree).cloned().unwrap_or_else(|| Draft::sharing(tree));
-        let trees = self.trees().into_iter().map(draft_of).collect();
-        Change::Put { body: encode(self), segments, trees, sources }
+        self.trees().into_iter().map(draft_of).collect()
     }
 
     /// Stages the lists that it needs to be committed under this write. No I/O in the usual case.
@@ -111,7 +122,7 @@ impl Entry {
             }
         }
         if edits.is_empty() {
-            return Ok(Listing { entry: self, drafts: vec![] });
+            return Ok(Listing::of_committed_lists(self));
         }
         let former =
             source.and_then(|it| it.relations.iter().filter(|it| it.format == Format::Terms).find_map(|it| it.tree()));

@@ -123,8 +123,12 @@ impl Relation {
 
     /// Whether two versions of a table are sure to differ only in their loose files.
     pub fn has_lists_of(&self, other: &Relation) -> bool {
-        let is_unedited = |it: &&Relation| it.listed.as_ref().is_none_or(|listed| listed.replaced.is_empty());
-        self.tree() == other.tree() && [self, other].iter().all(is_unedited)
+        self.tree() == other.tree() && !self.has_edited_lists() && !other.has_edited_lists()
+    }
+
+    /// Whether its lists still have files that its transaction has replaced.
+    pub(crate) fn has_edited_lists(&self) -> bool {
+        self.listed.as_ref().is_some_and(|listed| !listed.replaced.is_empty())
     }
 
     /// What a run for these shards reads: of a replicated relation, everything. By shard and partition, and then in the order

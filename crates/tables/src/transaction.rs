@@ -34,7 +34,7 @@ pub struct Transaction {
     /// Whether it may have more than one statement.
     is_block: bool,
     snapshot: OnceCell<Mutex<Names>>,
-    pub(crate) write: LazyWrite,
+    pub(crate) write: Arc<LazyWrite>,
     pub temporary: Arc<Temporary>,
     pub(crate) temporary_write: tokio::sync::Mutex<Option<TemporaryWrite>>,
     pub(crate) state: Mutex<State>,
@@ -92,7 +92,7 @@ impl Transaction {
             began_at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
             is_block: false,
             snapshot: OnceCell::new(),
-            write: LazyWrite::default(),
+            write: Arc::default(),
             _is_open: Arc::clone(&temporary.transactions.lock()),
             temporary: temporary.clone(),
             temporary_write: Default::default(),
@@ -124,6 +124,7 @@ impl Transaction {
             read: self.read.clone(),
             lakes: self.lakes.clone(),
             holds: self.holds.clone(),
+            write: self.write.clone(),
             ..new
         })
     }

@@ -65,6 +65,14 @@ impl Decision {
     }
 }
 
+/// See [`crate::Write::keep_for_a_reader`].
+pub(super) struct Unnamed {
+    pub manifest: Segment,
+    pub segments: Vec<Segment>,
+    pub trees: Vec<Draft>,
+    pub sources: Vec<Snapshot>,
+}
+
 /// What must have its copies for a write to be acknowledged.
 #[derive(Default)]
 pub(super) struct Promise {
@@ -128,6 +136,20 @@ impl Swap<'_> {
         }
         let transaction = transaction.bind(&key, old.map(|old| &old.value), new.map(|new| encode(&new.id())));
         Ok(Swap { transaction, ..self })
+    }
+
+    /// Comes after the names, which may have only those of the write's files that were secured for them.
+    pub async fn add_unnamed(mut self, all: &[Unnamed]) -> Result<Self> {
+        for (number, Unnamed { manifest, segments, trees, sources }) in all.iter().enumerate() {
+            let files = segments.iter().chain(trees.iter().flat_map(|draft| &draft.added));
+            self.staged.extend(files.filter(|file| file.write() == self.write));
+            self.take_up_from(sources, segments, trees).await?;
+            let unnamed =
+                Superseded { name: String::new(), manifest: *manifest, carried: false, concerns: None, epitaph: None };
+            let key = format!("{}{}-{number}/", record::SUPERSEDED, self.write.0);
+            self.transaction = self.transaction.put(&key, &unnamed);
+        }
+        Ok(self)
     }
 
     /// A node that runs alone can do nothing for the segments of earlier writes.

@@ -10,17 +10,17 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 
-use super::change::{Promise, Swap};
+use super::change::{Promise, Swap, Unnamed};
 use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, unknown};
 use crate::catalog::notice::{Notice, names_digest};
-use crate::catalog::record::{INTERRUPTED, Revision, Superseded, WriteRecord, WriteState};
+use crate::catalog::record::{INTERRUPTED, Revision, WriteRecord, WriteState};
 use crate::catalog::snapshot::Manifest;
 use crate::catalog::{Outcome, Read, Transaction, record};
 use crate::context::UNREACHABLE_TIMEOUT;
 use crate::placement::COPIES;
 use crate::replication::copies::PASSED_OVER;
 use crate::timeout::Timeout;
-use crate::{Change, Decision, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
+use crate::{Change, Decision, Draft, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
 
 const REASON_CHARS_MAX: usize = 1000;
 /// How long the caller is kept for tidying that the controller would otherwise do.
@@ -42,7 +42,7 @@ pub struct Write {
     /// Whether the catalog has not answered its last swap, which may then still be on its way.
     is_swap_unanswered: bool,
     /// See [`Write::keep_for_a_reader`].
-    unnamed: Vec<Segment>,
+    unnamed: Vec<Unnamed>,
 }
 
 /// The last swap that was sent.
@@ -75,15 +75,19 @@ impl Write {
         self.committer.replicator.in_use.lock().insert(self.id, segments);
     }
 
-    /// A manifest of segments that it has staged, and that no name need list. The commit records it as superseded from the
-    /// start, so they stay for as long as it is held.
-    pub async fn keep_for_a_reader(&mut self, segments: Vec<Segment>) -> Result<Snapshot> {
-        if segments.iter().any(|segment| segment.write() != self.id) {
-            return Err(Error::Invalid("a write keeps only what was staged for it".into()));
-        }
-        let staging = self.committer.stage_manifest(self.id, Manifest { body: Bytes::new(), segments, trees: vec![] });
+    /// A manifest that no name need stand for. The commit records it as superseded from the start, so all that it reaches stays
+    /// for as long as it is held. That must have been staged under this write, or be reached by one of `sources`.
+    pub async fn keep_for_a_reader(
+        &mut self,
+        segments: Vec<Segment>,
+        trees: Vec<Draft>,
+        sources: Vec<Snapshot>,
+    ) -> Result<Snapshot> {
+        let manifest =
+            Manifest { body: Bytes::new(), segments: segments.clone(), trees: trees.iter().map(Draft::tree).collect() };
+        let staging = self.committer.stage_manifest(self.id, manifest);
         let manifest = UNREACHABLE_TIMEOUT.scope(self.timeout.get(), Box::pin(staging)).await?;
-        self.unnamed.push(manifest.id());
+        self.unnamed.push(Unnamed { manifest: manifest.id(), segments, trees, sources });
         Ok(manifest)
     }
 
@@ -222,11 +226,6 @@ impl Write {
                 transaction = transaction.expect(key, old.map_or(0, |old| old.stamp));
                 transaction = transaction.bind(key, old.map(|old| &old.value), Some(value));
             }
-            for (number, &manifest) in self.unnamed.iter().enumerate() {
-                let unnamed =
-                    Superseded { name: String::new(), manifest, carried: false, concerns: None, epitaph: None };
-                transaction = transaction.put(&format!("{}{}-{number}/", record::SUPERSEDED, self.id.0), &unnamed);
-            }
             let mut swap = Swap {
                 committer,
                 write: self.id,
@@ -242,6 +241,7 @@ impl Write {
                 check_size(&name, &[])?;
                 swap = swap.add(&name, change).await?;
             }
+            swap = Box::pin(swap.add_unnamed(&self.unnamed)).await?;
             // What it borrows or pins too, for repair may take hours to get to that.
             let secure = || self.secure_rest(&swap.promise, &secured).boxed();
             let rest = Box::pin(self.despite_slow_holders(&swap.promise, &secure, || turn = None)).await?;

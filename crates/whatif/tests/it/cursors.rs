@@ -181,3 +181,32 @@ fn a_held_cursor_keeps_its_files_whatever_becomes_of_their_table() {
     client.execute("CLOSE ALL").unwrap();
     eventually("the cursors have let go", || numbers.clone().all(|number| !is_on_disk(&service, number)));
 }
+
+#[test]
+fn a_held_cursor_keeps_no_file_that_its_transaction_had_replaced_before_it() {
+    const KEPT: i64 = 7738194026550913;
+    const ERASED: i64 = 4929173655018264;
+    let try_with = |failpoints: &str| {
+        let mut service = Service::start(WHATIF, 1).unwrap();
+        service.restart_with(0, &[("FAILPOINTS", failpoints)]).unwrap();
+        let mut client = service.connect(0).unwrap();
+        let script = format!(
+            "CREATE TABLE t (id integer, n bigint) DISTRIBUTED BY (id)
+             INSERT INTO t VALUES (0, {ERASED})
+             INSERT INTO t SELECT id, {KEPT} FROM generate_series(1, 200000) id
+             BEGIN; DELETE FROM t WHERE id = 0; DECLARE c CURSOR WITH HOLD FOR TABLE t; COMMIT
+             PURGE TABLE t
+             DROP TABLE t"
+        );
+        script.lines().for_each(|sql| drop(client.execute(sql).unwrap()));
+        eventually("the erased row has left the disk", || !is_on_disk(&service, ERASED));
+        assert!(is_on_disk(&service, KEPT));
+        assert_eq!(client.execute("FETCH ALL c").unwrap().rows.len(), 200000);
+        client.execute("CLOSE c").unwrap();
+        eventually("the cursor has let go", || !is_on_disk(&service, KEPT));
+    };
+    std::thread::scope(|threads| {
+        threads.spawn(|| try_with(""));
+        try_with("listing::loose_files_max=return(0)");
+    });
+}
