@@ -1,6 +1,6 @@
 # An inner join on a coarse key and a computed one takes time by the square of its rows
 
-State: open
+State: mended
 Class: crash
 Found by: a tester (a model) of the promises
 
@@ -8,10 +8,8 @@ Found by: a tester (a model) of the promises
 
 **Cause.** `Forest::join` (`algebra/src/optimize/order.rs`) takes a key that can fail only for want of another, since it would be computed for rows that match nothing.
 
-**Fix.** None. To hash on it would raise errors for such rows, and a form that gives NULL would lose those of the rows that do match.
+**Fix.** Where a join is expected to make a million pairs, and 64 for each row, it also hashes on the keys that can fail. [Rows on which they do fail are paired as before](../keys-that-can-fail.md).
 
-**Way round.** Store the computed key in a column.
+**Test.** `failing_keys::a_key_that_can_fail_is_hashed_on_and_fails_only_for_a_row_with_a_partner` in `session`.
 
-**Test.** `bugs/open/crash/inner_join_on_a_computed_key_is_quadratic.py`.
-
-**Cost.** None.
+**Cost.** Such a join has two copies of each row of a side, if the other side's key can fail.

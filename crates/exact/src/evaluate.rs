@@ -15,7 +15,7 @@ use crate::{Code, Column, Data, Error, Expr, Function, Result, Type, Value, Vect
 /// What the texts or numerics of one vector may take. Without a bound, a short statement could fill any memory.
 const MAX_VECTOR_BYTES: usize = 128 << 20;
 /// Rows whose values pass that on the way to their results are computed so many at a time, which allows each 1 MiB.
-const LONG_ROWS_AT_ONCE: usize = 128;
+pub const LONG_ROWS_AT_ONCE: usize = 128;
 /// Fewer calls on plain vectors are as quick one by one as they are fused.
 const FUSED_CALLS_MIN: usize = 3;
 /// Where an expression does not compile, its parts are tried, and theirs. This many failures in a row end that.
@@ -115,6 +115,7 @@ impl Batch<'_, '_> {
             Expr::Call { function, args, ty } => match (function, &args[..]) {
                 (Function::And | Function::Or, _) => self.connective(*function == Function::Or, args),
                 (Function::Case, _) => self.case(args, *ty),
+                (Function::Fails, [arg]) => Ok(self.fails(arg)),
                 (Function::Coalesce, _) => self.coalesce(args, *ty),
                 (_, [Expr::Call { function: Function::Divide, args: operands, ty: Type::Numeric }, places @ ..])
                     if function.rounding().is_some()
@@ -156,6 +157,18 @@ impl Batch<'_, '_> {
         let mut places = vec![0; self.rows];
         rows.iter().zip(0..).for_each(|(row, place)| places[*row as usize] = place);
         Ok(values.take(&places))
+    }
+
+    fn fails(self, expr: &Expr) -> Vector {
+        if self.evaluate(expr).is_ok() {
+            return Vector::constant(Value::Bool(false), Type::Bool, self.rows);
+        }
+        let columns = foldhash::HashMap::from_iter(expr.columns().into_iter().map(|it| (it, (self.input)(it))));
+        let fails = |row| {
+            governor::checkpoint();
+            expr.evaluate_row(&|column| columns[&column].value(row)).is_err()
+        };
+        Vector::booleans(BooleanBuffer::collect_bool(self.rows, fails), None)
     }
 
     /// `OR`, which true decides, or `AND`, which false does.

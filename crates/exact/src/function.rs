@@ -151,6 +151,8 @@ pub enum Function {
     Scale,
     /// `seed, key`: a number from 0 up to 1 that looks random.
     Draw,
+    /// Whether computing the argument raises an error. It raises none itself.
+    Fails,
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -283,6 +285,7 @@ impl Function {
             Function::Canonical => "canonical",
             Function::NotNull(_) => "not_null",
             Function::Presumed(_) => "presumed",
+            Function::Fails => "fails",
             Function::Hash => "hash",
             Function::Spelled => "spelled",
             Function::Unpadded => "unpadded",
@@ -324,7 +327,7 @@ impl Function {
         match self {
             In(members) => !members.is_empty(),
             And | Or | IsNull | Same | Case | Coalesce | NullIf | Greatest | Least => false,
-            Lookup(_) | NotNull(_) | Presumed(_) | Hash | OnlyRow | Concat | ConcatWith => false,
+            Lookup(_) | NotNull(_) | Presumed(_) | Hash | Fails | OnlyRow | Concat | ConcatWith => false,
             _ => true,
         }
     }

@@ -44,6 +44,7 @@ pub use bounds::Bounds;
 pub use cells::Cells;
 pub use columns::Columns;
 pub use error::{Code, Error, Result};
+pub use evaluate::LONG_ROWS_AT_ONCE;
 pub use expr::{Column, Expr};
 pub use function::Function;
 pub use fused::{

@@ -8,6 +8,7 @@
 
 mod aggregate;
 mod copies;
+mod failing_keys;
 mod home;
 mod join;
 mod part;
@@ -17,6 +18,7 @@ use exact::{Column, Columns, Expr, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
 pub use self::copies::is_steady;
+use self::failing_keys::hash_on_failing_keys;
 pub(crate) use self::part::same_value_as;
 use self::part::{Key, Part};
 use crate::{Distribution, Fresh, Plan, Source, Sources, Thresholds};
@@ -115,7 +117,9 @@ pub fn stage_towards(
     let sharded = |plan: &Plan| matches!(plan, Plan::Scan { source, .. } if distribution(source, sources).is_some());
     if !plan.contains(&sharded) {
         plan.check()?;
-        return Ok(Staged { stages: vec![Stage { plan, runs: Runs::Once }], distribution: Distribution::Replicated });
+        let mut stages = vec![Stage { plan, runs: Runs::Once }];
+        hash_on_failing_keys(&mut stages, sources, thresholds);
+        return Ok(Staged { stages, distribution: Distribution::Replicated });
     }
     let columns = plan.columns();
     let wanted = columns.iter().copied().collect();
@@ -139,6 +143,7 @@ pub fn stage_towards(
     let distribution = part.distribution(&columns);
     let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: None } };
     planner.stages.push(Stage { plan: part.plan.keep(columns), runs });
+    hash_on_failing_keys(&mut planner.stages, sources, thresholds);
     planner.stages.iter().try_for_each(|stage| stage.plan.check())?;
     Ok(Staged { stages: planner.stages, distribution })
 }

@@ -46,6 +46,7 @@ impl Expr {
                 }
                 args[args.len() - 1].evaluate_row(input)
             }
+            Function::Fails => Ok(Value::Bool(args[0].evaluate_row(input).is_err())),
             Function::Coalesce => {
                 let mut values = args.iter().map(|arg| arg.evaluate_row(input));
                 values.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))

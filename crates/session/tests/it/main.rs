@@ -6,6 +6,7 @@ mod contention;
 mod copy_files;
 mod copy_s3;
 mod copy_text;
+mod failing_keys;
 mod limits;
 mod lists;
 mod merges;
