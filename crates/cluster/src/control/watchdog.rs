@@ -122,7 +122,7 @@ impl Watchdog {
     }
 
     /// `moved_bytes` are the disk's at the end of the probe before.
-    async fn probe(&self, moved_bytes: u64) -> Result<()> {
+    async fn probe(&self, moved_bytes: i64) -> Result<()> {
         let mut probe = pin!(async {
             self.catalog.context.pulse.watch_write(0, self.disk.probe()).await?;
             let is_short = self.disk.free_bytes().await.is_ok_and(|bytes| bytes < SHORT_BELOW_BYTES);
@@ -134,12 +134,8 @@ impl Watchdog {
         let (mut ticks, mut idle_ticks) = (0, 0);
         while idle_ticks < STALLED_AFTER_TICKS {
             if let Ok(outcome) = timeout(TICK, &mut probe).await {
-                let (took, moved_bytes) = (TICK * ticks, self.disk.moved_bytes().saturating_sub(moved_bytes));
-                self.catalog
-                    .context
-                    .pulse
-                    .pace
-                    .note_probe(took, moved_bytes as f64 / (PROBE_EVERY + took).as_secs_f64());
+                let moved_bytes = self.disk.moved_bytes() - moved_bytes;
+                self.catalog.context.pulse.pace.note_probe(PROBE_EVERY, TICK * ticks, moved_bytes);
                 return outcome;
             }
             ticks += 1;

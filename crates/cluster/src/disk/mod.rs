@@ -45,8 +45,9 @@ pub(crate) trait Disk: Send + Sync {
     async fn probe(&self) -> Result<()>;
     /// Grows while the disk gets writes done, however slowly.
     fn progress(&self) -> u64;
-    /// How many this process has written, or read from beyond the kernel's cache. It is 0 where the system does not tell.
-    fn moved_bytes(&self) -> u64;
+    /// How many this process has written, or read from beyond the kernel's cache. It falls when a file is deleted before it
+    /// has reached the disk, and is 0 where the system does not tell.
+    fn moved_bytes(&self) -> i64;
     /// What segments may still take, which leaves out the reserve.
     async fn free_bytes(&self) -> Result<u64>;
 }
@@ -119,7 +120,7 @@ impl Disk for Store {
         self.synced_segments()
     }
 
-    fn moved_bytes(&self) -> u64 {
+    fn moved_bytes(&self) -> i64 {
         pace::moved_bytes(&std::fs::read_to_string("/proc/self/io").unwrap_or_default())
     }
 

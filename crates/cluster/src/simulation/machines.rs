@@ -289,7 +289,7 @@ impl Disk for Port {
         0
     }
 
-    fn moved_bytes(&self) -> u64 {
+    fn moved_bytes(&self) -> i64 {
         0
     }
 
