@@ -6,6 +6,8 @@
 
 use std::cell::Cell;
 use std::fs::File;
+#[cfg(target_os = "linux")]
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +17,8 @@ use libmimalloc_sys::{mi_arenas_purge, mi_collect, mi_option_arena_purge_min_siz
 
 /// The allocator's smallest unit. Otherwise it gives back only whole huge pages.
 const FRUGAL_PURGE_KIB: libc::c_long = 64;
+#[cfg(target_os = "linux")]
+const STRIP_BYTES: usize = 32 << 10;
 
 static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
 static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
@@ -47,9 +51,31 @@ pub(crate) fn measure() -> Option<Resident> {
 /// Gives back the pages of the program's code and constants. Those that are still used come again from the kernel's cache.
 #[cfg(target_os = "linux")]
 pub(crate) fn release_program() {
-    unsafe extern "C" fn release(object: *mut libc::dl_phdr_info, _: usize, _: *mut libc::c_void) -> libc::c_int {
-        // SAFETY: the loader describes an object that is mapped. A part that was never writable has only what its file has,
-        // so it reads the same afterwards. The pages that it shares with other parts are left out.
+    static PARTS: LazyLock<Vec<Range<usize>>> = LazyLock::new(|| {
+        let parts = parts_of_the_program();
+        parts.iter().for_each(cut_into_strips);
+        parts
+    });
+    for part in &*PARTS {
+        // SAFETY: a part that was never writable has only what its file has, so it reads the same afterwards.
+        unsafe { libc::madvise(part.start as *mut _, part.len(), libc::MADV_DONTNEED) };
+    }
+}
+
+/// A fault may map 2 MiB of a file at once, but nothing beyond its own mapping. Neighbours stay apart if they differ in some flag.
+#[cfg(target_os = "linux")]
+fn cut_into_strips(part: &Range<usize>) {
+    for start in (part.start + STRIP_BYTES..part.end).step_by(2 * STRIP_BYTES) {
+        // SAFETY: it changes no memory, and a dump leaves out what a file has anyway.
+        unsafe { libc::madvise(start as *mut _, STRIP_BYTES.min(part.end - start), libc::MADV_DONTDUMP) };
+    }
+}
+
+/// The addresses of those that are not writable, without the pages that they share with others.
+#[cfg(target_os = "linux")]
+fn parts_of_the_program() -> Vec<Range<usize>> {
+    unsafe extern "C" fn list(object: *mut libc::dl_phdr_info, _: usize, parts: *mut libc::c_void) -> libc::c_int {
+        // SAFETY: the loader describes an object that is mapped, and passes on the pointer that it was given.
         unsafe {
             let (object, page_bytes) = (&*object, libc::sysconf(libc::_SC_PAGESIZE) as usize);
             for part in std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()) {
@@ -57,15 +83,17 @@ pub(crate) fn release_program() {
                 let start = address.next_multiple_of(page_bytes);
                 let end = (address + part.p_filesz as usize) / page_bytes * page_bytes;
                 if part.p_type == libc::PT_LOAD && part.p_flags & libc::PF_W == 0 && start < end {
-                    libc::madvise(start as *mut _, end - start, libc::MADV_DONTNEED);
+                    (*parts.cast::<Vec<Range<usize>>>()).push(start..end);
                 }
             }
         }
         // The program comes first, and this ends the walk.
         1
     }
+    let mut parts = Vec::<Range<usize>>::new();
     // SAFETY: the callback keeps none of the pointers that it gets.
-    unsafe { libc::dl_iterate_phdr(Some(release), std::ptr::null_mut()) };
+    unsafe { libc::dl_iterate_phdr(Some(list), (&raw mut parts).cast()) };
+    parts
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -126,6 +154,11 @@ mod tests {
         let before_bytes = measure().unwrap().file_bytes;
         release_program();
         assert!(measure().unwrap().file_bytes + CONSTANTS.len() / 2 < before_bytes);
+        assert!(std::hint::black_box(&CONSTANTS).iter().step_by(2 << 20).all(|byte| *byte == 1));
+        assert!(
+            measure().unwrap().file_bytes + CONSTANTS.len() / 2 < before_bytes,
+            "a few bytes bring all of them back"
+        );
         read();
     }
 }
