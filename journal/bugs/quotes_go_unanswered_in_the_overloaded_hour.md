@@ -14,10 +14,19 @@ Found by: `bugs/checks/overloaded_hour.py`, seed 7201
 
 The rest of the check held. All eight batches were committed, though after up to 114 s. No everyday scenario was missed, 200 quotes equalled DuckDB's, no node passed 961 of its 1,024 MiB, and the nodes were whole and idle when the driver ended.
 
-**Cause.** Not known. The one process that sends quotes fell behind by more than a minute, and clients changed their node 75,550 times. So the fault may be the sender's or the busy machine's.
+A second run, on cd0d531d and an idle machine, had 33,345 answers and 41,079 refusals. No quote timed out, but four `itemised.retain_those_at_risk` did. Batches again took up to 114 s.
 
-**Fix.** None was tried. The check has yet to run on an idle machine.
+A third, on cd0d531d at a load of 100 to 390, was watched with `pg_stat_activity` and `EXPLAIN ANALYZE`. It failed, and was stopped after eight minutes: 706 quotes, over 3,300 `invoices.every_bill` and four batches had timed out, and 1,402 requests had found the catalog unreachable.
 
-**Test.** That check.
+**Cause.** There are two.
 
-**Cost.** None.
+- *The four scenarios.* Their shape wants a baseline in slices. After each refresh the first to ask waited for that to be made, without a bound and outside every line. Idle, it takes 0.9 s beside the scenario's own 0.04 s,
+  only to prove too large to keep. In the third run the 0.04 s became up to 7 s. The long wait itself was not caught.
+- *The quotes* seem to be the sender's. In 55 samples of the third run no node had a quote or an `every_bill` older than 13 s, while those that timed out had changed their node 47 times each.
+  The sender gives a node 0.6 s to answer a probe, by the clock of its own crowded event loop. Six minutes after the hour's end it still took a whole core, and the nodes had one statement.
+
+**Fix.** A scenario waits for baselines at most ten times its `queue_timeout`, and for slices not at all while a line is too long. It then does without, and they are made in the background. The sender is unchanged.
+
+**Test.** `evaluator::a_short_baseline_is_waited_for_only_so_long`, and that check.
+
+**Cost.** A scenario that does without reads more terms.

@@ -112,6 +112,16 @@ impl Cluster {
         self.ticket.as_ref()?.refusable_since()
     }
 
+    /// How long it would wait, unless for ever.
+    pub fn patience(&self) -> Option<Duration> {
+        self.ticket.as_ref()?.patience()
+    }
+
+    /// Whether the cluster is overloaded, by the measure of that patience.
+    pub fn is_rushed(&self) -> bool {
+        self.ticket.as_ref().is_some_and(|ticket| self.node.peers.door.is_rushed(ticket))
+    }
+
     /// Counts work that is no gather's in this node's line.
     pub async fn in_lane<T, E>(&self, lane: Lane, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         self.ticket.as_ref().map(|_| self.node.peers.door.gauge(lane)).unwrap_or_default().measure(work).await
@@ -183,6 +193,11 @@ impl Cluster {
     /// Returns, about half a second after it happens, when one of these nodes is silent, has a stalled disk, or cannot reach another.
     pub async fn faults_among(&self, addresses: &BTreeSet<String>) -> BTreeSet<Fault> {
         self.node.lookout.faults_among(addresses).await
+    }
+
+    /// The same once that has lasted for a second or a few, and about as long as all had been well since the call.
+    pub async fn lasting_faults_among(&self, addresses: &BTreeSet<String>) -> BTreeSet<Fault> {
+        self.node.lookout.lasting_faults_among(addresses).await
     }
 
     /// Returns when a peer is silent and has lost its lease.

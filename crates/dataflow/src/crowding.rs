@@ -8,7 +8,8 @@
 //! it is may be waiting for just that memory. So such a query does not wait for its turn. Where no row has left yet, as
 //! from a statement in `FROM`, the whole starts again instead.
 //!
-//! Whoever is in line stays there. But a statement that was sent when the line was long already is refused at once.
+//! A statement that would rather be refused than wait long is refused at once if it was sent when the line was long already, and
+//! else in time to have a reply within a minute. The one whose turn it is goes on, and so do all in a line of only a few.
 
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
@@ -22,7 +23,7 @@ use futures::future::maybe_done;
 use futures::{StreamExt, TryStreamExt, stream};
 use scheduler::{Account, Restartable};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::node::{Batches, Dataflow};
 
@@ -40,6 +41,15 @@ const ATTEMPTS_MAX: usize = 1000;
 
 /// How long its first has waited.
 const LONG_LINE: Duration = Duration::from_secs(15);
+/// Or its patience, if that is longer.
+const IN_LINE_MAX: Duration = Duration::from_secs(50);
+/// So many are no overload, however long they take.
+const FEW_IN_LINE: usize = 16;
+
+fn overloaded() -> Error {
+    Error::new(Code::OVERLOADED, "this node is overloaded: many statements are waiting for memory")
+        .with_hint("Nothing was changed. Try again shortly, or SET queue_timeout = 0 to wait in line.")
+}
 
 /// The queries of one node that have been crowded out.
 #[derive(Default)]
@@ -60,13 +70,16 @@ impl Line {
         place
     }
 
+    fn has_many(&self) -> bool {
+        self.joined.lock().iter().filter(|place| place.strong_count() > 0).count() > FEW_IN_LINE
+    }
+
     /// Refuses an attempt that is crowded out, if the line was long when its statement was `sent`.
     async fn unless_long<T>(&self, sent: Option<Instant>, attempt: impl Future<Output = Result<T>>) -> Result<T> {
         let long_since = || self.joined.lock().iter().find_map(Weak::upgrade).map(|first| *first + LONG_LINE);
         match attempt.await {
             Err(error) if error.is_crowded_out() && long_since().is_some_and(|since| Some(since) < sent) => {
-                Err(Error::new(Code::OVERLOADED, "this node is overloaded: many statements are waiting for memory")
-                    .with_hint("Nothing was changed. Try again shortly, or SET queue_timeout = 0 to wait in line."))
+                Err(overloaded())
             }
             outcome => outcome,
         }
@@ -93,13 +106,15 @@ impl Dataflow {
         }
         let attempt = || self.node.crowded_out.unless_long(self.cluster.refusable_since(), attempt());
         let account = Account::current();
-        in_turn(&self.node.crowded_out, || self.node.transit.has_much_of(&account), attempt).await
+        in_turn(&self.node.crowded_out, self.cluster.patience(), || self.node.transit.has_much_of(&account), attempt)
+            .await
     }
 }
 
 /// The outcome of the first attempt that is not crowded out.
 async fn in_turn<T, F: Future<Output = Result<T>>>(
     line: &Line,
+    patience: Option<Duration>,
     keeps_rows: impl Fn() -> bool,
     attempt: impl Fn() -> F,
 ) -> Result<T> {
@@ -107,7 +122,7 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(
     let mut attempts_in_turn = 0;
     let mut served = line.served.load(Relaxed);
     let mut backoff = Backoff::random().between(PAUSE_FIRST, PAUSE_MAX);
-    let mut place = None;
+    let (mut place, mut is_among_many) = (None, false);
     let restartable = Restartable::current();
     for attempts in 0..ATTEMPTS_MAX {
         let outcome = restartable.attempt(attempt()).await;
@@ -120,7 +135,9 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(
             return outcome;
         }
         metrics::counter!("whatif_crowded_out_total").increment(1);
-        place.get_or_insert_with(|| line.join());
+        let joined = **place.get_or_insert_with(|| line.join());
+        is_among_many |= line.has_many();
+        let leaves_at = patience.filter(|_| is_among_many).map(|patience| joined + patience.max(IN_LINE_MAX));
         let waiting = async {
             while timeout(LOOK_EVERY, turn.as_mut()).await.is_err() {
                 if keeps_rows() {
@@ -129,7 +146,11 @@ async fn in_turn<T, F: Future<Output = Result<T>>>(
             }
             true
         };
-        let has_turn = timeout(TURN_WAIT_MAX, waiting).await == Ok(true);
+        let until = leaves_at.into_iter().fold(Instant::now() + TURN_WAIT_MAX, Instant::min);
+        let has_turn = timeout_at(until, waiting).await == Ok(true);
+        if !has_turn && leaves_at.is_some_and(|at| at <= Instant::now()) {
+            return Err(overloaded());
+        }
         attempts_in_turn += usize::from(has_turn);
         backoff.pause().await;
         Account::current().note_crowded_out();
@@ -163,14 +184,23 @@ mod tests {
             sleep(Duration::from_secs(15)).await;
             Ok(())
         };
-        let outcomes = join_all((0..40).map(|_| in_turn(&turns, || false, attempt))).await;
+        let outcomes = join_all((0..40).map(|_| in_turn(&turns, None, || false, attempt))).await;
         assert_eq!(outcomes, vec![Ok(()); 40]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_without_a_timeout_has_a_reply_within_a_minute() {
+        all_have_a_reply_within_a_minute(40).await;
     }
 
     /// Expected to fail: `journal/bugs/crowded_query_goes_a_minute_without_a_reply.md`.
     #[tokio::test(start_paused = true)]
     #[should_panic = "the last reply came after"]
-    async fn a_query_without_a_timeout_has_a_reply_within_a_minute() {
+    async fn a_query_among_a_few_has_a_reply_within_a_minute() {
+        all_have_a_reply_within_a_minute(FEW_IN_LINE).await;
+    }
+
+    async fn all_have_a_reply_within_a_minute(queries: usize) {
         let line = Line::default();
         let room = Mutex::new(());
         let attempt = || async {
@@ -179,7 +209,10 @@ mod tests {
             Ok(())
         };
         let began = Instant::now();
-        join_all((0..40).map(|_| in_turn(&line, || false, attempt))).await;
+        let outcomes =
+            join_all((0..queries).map(|_| in_turn(&line, Some(Duration::from_secs(1)), || false, attempt))).await;
+        assert!(outcomes.iter().flatten().count() >= 10);
+        assert!(outcomes.into_iter().filter_map(Result::err).all(|error| error.code == Code::OVERLOADED));
         assert!(began.elapsed() < Duration::from_secs(60), "the last reply came after {:?}", began.elapsed());
     }
 
@@ -199,7 +232,7 @@ mod tests {
         let ask = async |number: u64| {
             sleep(Duration::from_secs(3 * number)).await;
             let sent = Instant::now();
-            let outcome = in_turn(&line, || false, || line.unless_long(Some(sent), attempt(number))).await;
+            let outcome = in_turn(&line, None, || false, || line.unless_long(Some(sent), attempt(number))).await;
             crowded_out.borrow_mut().remove(&number);
             assert!(sent.elapsed() < Duration::from_secs(if outcome.is_ok() { 60 } else { 1 }));
             outcome
@@ -217,7 +250,8 @@ mod tests {
             needy().await
         };
         let began = Instant::now();
-        let outcomes = futures::join!(in_turn(&line, || false, needy), in_turn(&line, || is_kept.get(), last_point));
+        let outcomes =
+            futures::join!(in_turn(&line, None, || false, needy), in_turn(&line, None, || is_kept.get(), last_point));
         assert_eq!(outcomes, (Ok(()), Ok(())));
         assert!(began.elapsed() < TURN_WAIT_MAX / 4, "{:?}", began.elapsed());
     }
@@ -229,7 +263,7 @@ mod tests {
             attempts.set(attempts.get() + 1);
             Err::<(), _>(Error::crowded_out())
         };
-        assert!(in_turn(&Line::default(), || false, attempt).await.unwrap_err().is_crowded_out());
+        assert!(in_turn(&Line::default(), None, || false, attempt).await.unwrap_err().is_crowded_out());
         assert_eq!(attempts.get(), 1 + ATTEMPTS_IN_TURN_MAX);
     }
 }

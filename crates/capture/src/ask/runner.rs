@@ -2,7 +2,8 @@
 //!
 //! Rows that are held for one statement count against the node's budget for results in transit. Baselines and samples are in
 //! its cache, under the capture's manifest, so they go when that does. A baseline is a merged table, which one node makes for all.
-//! That takes longer than a scan, so a scenario that finds a long one missing does without, and has it made afterwards.
+//! That takes longer than a scan, so a scenario that finds a long one missing does without, and has it made afterwards. So does
+//! one for which a short one is overdue, since on busy nodes that may take minutes.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,6 +24,8 @@ use crate::stored::{Capture, terms_among};
 
 /// A scenario waits for a baseline that has each node read no more terms than this.
 const AWAITED_TERMS_MAX: u64 = 2_000_000;
+/// For all of them together it waits so many times as long as it would stand in line.
+const AWAITED_PATIENCES_MAX: u32 = 10;
 
 /// For one evaluation over one capture's terms.
 pub(super) struct Runner<'a> {
@@ -41,6 +44,8 @@ pub(super) struct Runner<'a> {
     pub is_patient: bool,
     /// The baselines that it has done without.
     pub wanted: Vec<Wanted>,
+    /// For baselines, so far.
+    waited: Duration,
 }
 
 /// Something that was done ahead of a scenario's last plan.
@@ -67,6 +72,7 @@ impl<'a> Runner<'a> {
             done: None,
             is_patient: false,
             wanted: vec![],
+            waited: Duration::ZERO,
         }
     }
 
@@ -98,8 +104,18 @@ impl<'a> Runner<'a> {
         let attempt = |key: &Key| node.cache.get::<Attempt>(key);
         let is_due =
             what == Keeping::Baseline && attempt(&preparing(baseline.manifest)).is_some_and(|it| it.is_under_way());
-        if self.is_patient || is_due || terms <= thresholds.shrink(AWAITED_TERMS_MAX) {
-            return baseline.obtain(&self.dataflow, Effort::Make).await.map(Some);
+        let is_short = terms <= thresholds.shrink(AWAITED_TERMS_MAX) && attempt(&baseline.key).is_none();
+        // Slices cost a scan of all terms, and spare a scenario at most half of the few that it reads.
+        let can_wait = what == Keeping::Slices && cluster.is_rushed();
+        let patience = cluster.patience().filter(|_| !self.is_patient);
+        let time_left = patience.map_or(Duration::MAX, |it| (it * AWAITED_PATIENCES_MAX).saturating_sub(self.waited));
+        if self.is_patient || ((is_due || is_short) && !can_wait && !time_left.is_zero()) {
+            let began = Instant::now();
+            let made = tokio::time::timeout(time_left, baseline.obtain(&self.dataflow, Effort::Make)).await;
+            self.waited += began.elapsed();
+            if let Ok(made) = made {
+                return made.map(Some);
+            }
         }
         match baseline.obtain(&self.dataflow, Effort::Fetch).await {
             Err(error) if error.code == NOT_MADE => {
@@ -126,6 +142,9 @@ struct Baseline {
 
 impl Baseline {
     async fn obtain(&self, dataflow: &Dataflow, effort: Effort) -> Result<Arc<Kept>> {
+        if effort == Effort::Make && fail::eval("baseline::never_made", drop).is_some() {
+            return std::future::pending().await;
+        }
         let is_lasting = |error: &Error| {
             error.code.may_depend_on_rows() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
         };

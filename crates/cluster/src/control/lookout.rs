@@ -8,10 +8,11 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::disk::Disk;
 use crate::transport::latency::{PingTimeout, listen_for};
@@ -30,6 +31,15 @@ const SUSPECT_PING_TIMEOUT: Duration = Duration::from_millis(100);
 const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(100);
 /// A disk is stalled if it gets no write done in this time.
 const STALLED_AFTER: Duration = Duration::from_millis(400);
+
+/// A fault that is there at the start of a look shows within this time.
+const LOOK_LASTS: Duration = Duration::from_millis(800);
+const BETWEEN_LOOKS_MIN: Duration = Duration::from_millis(150);
+/// One that has shown and is still there shows again within this, and a new one does not.
+const SHOWS_AGAIN_WITHIN: Duration = Duration::from_millis(350);
+const CUT_LASTS_MIN: Duration = Duration::from_millis(1100);
+/// A busy disk may hesitate for seconds.
+const STALL_LASTS_MIN: Duration = Duration::from_secs(3);
 
 pub(crate) struct Lookout {
     peers: Arc<Peers>,
@@ -61,6 +71,31 @@ impl Lookout {
             faults.extend(more);
         }
         faults
+    }
+
+    /// Returns faults that have lasted about as long as there had been none before, counted from the call. It looks ever more
+    /// seldom, so long work pays for few probes.
+    pub async fn lasting_faults_among(&self, nodes: &BTreeSet<String>) -> BTreeSet<Fault> {
+        let began = Instant::now();
+        loop {
+            sleep(BETWEEN_LOOKS_MIN.max(began.elapsed() / 4)).await;
+            let looked = Instant::now();
+            let if_lasting = |fault: Fault| async move {
+                let least = if fault.len() > 1 { CUT_LASTS_MIN } else { STALL_LASTS_MIN };
+                loop {
+                    sleep(LOOK_AT_DISK_EVERY).await;
+                    timeout(SHOWS_AGAIN_WITHIN, self.faults_among(&fault)).await.ok()?.get(&fault)?;
+                    if looked.elapsed() >= least.max(looked - began) {
+                        return Some(fault);
+                    }
+                }
+            };
+            let found = timeout(LOOK_LASTS, self.faults_among(nodes)).await.unwrap_or_default();
+            let lasting = BTreeSet::from_iter(join_all(found.into_iter().map(if_lasting)).await.into_iter().flatten());
+            if !lasting.is_empty() {
+                return lasting;
+            }
+        }
     }
 
     async fn faults_at(&self, node: &str, linked: &BTreeSet<String>) -> BTreeSet<Fault> {

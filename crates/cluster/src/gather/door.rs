@@ -79,7 +79,11 @@ impl Ticket {
     }
 
     pub(crate) fn refusable_since(&self) -> Option<Instant> {
-        (!self.patience.is_zero()).then_some(self.made)
+        self.patience().map(|_| self.made)
+    }
+
+    pub(crate) fn patience(&self) -> Option<Duration> {
+        Some(self.patience).filter(|patience| !patience.is_zero())
     }
 
     /// Its statement begins work that joins no line, and which a refusal would waste.
@@ -131,6 +135,14 @@ impl Door {
     /// Measures this node's own line.
     pub fn gauge(&self, lane: Lane) -> Gauge {
         self.line(lane).here.clone()
+    }
+
+    /// Whether some line has been too long for the statement, and has not been short for a while since.
+    pub fn is_rushed(&self, ticket: &Ticket) -> bool {
+        let Some(patience) = ticket.patience() else { return false };
+        self.0.lock().values_mut().any(|line| {
+            line.longest().inspect(|longest| line.note_rush(*longest, patience)).is_some() && line.rush.is_some()
+        })
     }
 
     /// For a piece of work that nobody waits for, but which no priority can hold back, since it is the network's.

@@ -241,3 +241,24 @@ async fn a_silent_node_is_waited_for_about_as_long_as_the_work_that_needs_it_has
         world.harm(4, |machine| machine.is_paused = false);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn patient_work_hears_of_a_cut_link_or_a_stalled_disk_only_if_it_lasts() {
+    let cut = |world: &World, is_cut: bool| *world.cuts.lock() = is_cut.then_some((3, 4)).into_iter().collect();
+    let stall = |world: &World, is_stalled| world.harm(3, |machine| machine.is_stalled = is_stalled);
+    type Harm = fn(&World, bool);
+    let cases: [(Harm, &[&str], u64); 2] = [(cut, &["3", "4"], 2), (stall, &["3"], 4)];
+    for (harm, at_fault, within_s) in cases {
+        let world = World::found_with(SeedableRng::seed_from_u64(0), 5, false).await;
+        sleep(Duration::from_secs(5)).await;
+        let (node, nodes) = (world.serving(0).unwrap(), (0..5).map(|node| node.to_string()).collect());
+        let mut of_old_work = Box::pin(node.lookout.lasting_faults_among(&nodes));
+        for (is_harmed, lasts_s) in [(false, 6), (true, 3), (false, 20)] {
+            harm(&world, is_harmed);
+            assert!(timeout(Duration::from_secs(lasts_s), &mut of_old_work).await.is_err());
+        }
+        harm(&world, true);
+        let faults = timeout(Duration::from_secs(within_s), node.lookout.lasting_faults_among(&nodes)).await.unwrap();
+        assert!(faults.iter().any(|fault| fault.iter().eq(at_fault)), "{faults:?}");
+    }
+}

@@ -3,7 +3,7 @@
 //! An attempt needs all its nodes, and counts only as a whole. Two things bound what a fault costs:
 //!
 //! - While an analyst waits, the nodes are watched, and an attempt is given up half a second after a fault. Other work waits for a
-//!   silent node about as long as the attempt had run, since that is what a wrong guess would cost.
+//!   silent node, a cut link or a stalled disk about as long as the attempt had run, since that is what a wrong guess would cost.
 //! - A large exchange goes in *rounds*, each of which moves some of the rows, such as those that a few shards of every node give.
 //!   Those then have their copies, so a fault costs only the round that it meets.
 //!
@@ -188,6 +188,8 @@ impl<E: Exchange> Rounds<E> {
         };
         let mut silences =
             FuturesUnordered::from_iter(grid.nodes().iter().filter(|_| may_give_up).cloned().map(silence));
+        let is_looked_at = may_give_up && latency != LatencyClass::Interactive && grid.nodes().len() > 1;
+        let present = BTreeSet::from_iter(grid.nodes().iter().filter(|_| is_looked_at).cloned());
         let order = Order {
             kind: E::KIND.into(),
             statement: StatementId(Account::current().id()),
@@ -207,6 +209,7 @@ impl<E: Exchange> Rounds<E> {
             biased;
             outcome = Box::pin(duty.coordinate()) => outcome,
             Some(fault) = silences.next() => Err(Failure::Alarm([fault].into())),
+            faults = Box::pin(cluster.lasting_faults_among(&present)), if is_looked_at => Err(Failure::Alarm(faults)),
         };
         match outcome {
             Ok(report) => {

@@ -146,3 +146,16 @@ fn a_distinct_count_of_many_values_is_patched_by_those_that_change() -> Result<(
     assert!(star.is_patched(query, "DELETE FROM f WHERE id IN (5, 6000)")?);
     Ok(())
 }
+
+#[test]
+fn a_short_baseline_is_waited_for_only_so_long() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.capture(CHARGES, "UPDATE a SET k")?;
+    star.service.restart_with(0, &[("FAILPOINTS", "baseline::never_made=return")])?;
+    star.client = crate::governing::connect(&star.service, 0);
+    star.client.execute("SET merge_limit_terms = 5000; SET long_scan_terms = 5000; SET level_cache = off")?;
+    star.client.execute("SET queue_timeout = 10")?;
+    let statement = "UPDATE a SET k = 0 WHERE a = 77";
+    assert!(analyzed(&mut star, &format!("WHAT IF ({statement}) SELECT * FROM c"))?.contains("Did without a baseline"));
+    star.ask(CHARGES, statement).map(drop)
+}
