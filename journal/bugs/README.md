@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 957 are mended, and 58 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 965 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -17,11 +17,8 @@ Each has a page: how it showed, its cause, its fix and its test. 957 are mended,
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [A role named `"10"` takes the administrator's place in `has_table_privilege`](role_named_10_takes_the_administrators_place_in_the_catalog.md) | wrong |
-| [An inner join on a coarse key and a computed one takes time by the square of its rows](inner_join_on_a_computed_key_is_quadratic.md) | crash |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
-| [A node can be resident above `--memory-mib`](resident_memory_passes_the_limit.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
-| [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under `ALLOW (ALL)`, a grantee may still set an id that orders rows, and so read one customer's values](rank_beside_a_groups_key_singles_out_a_customer.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
@@ -34,18 +31,13 @@ Each has a page: how it showed, its cause, its fix and its test. 957 are mended,
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [After two losses under load, some scans are refused or wait over ten seconds](scans_back_up_during_repair.md) | faults |
 | [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
-| [A shuffle can take ten seconds to notice a fault](shuffle_takes_ten_seconds_to_notice_a_fault.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
-| [A node with a slow disk is not put aside while queries spill](slow_disk_is_not_noticed_while_a_query_spills.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
 | [Writes are slow beside a node that loses only a few packets, or has a slow link](writes_crawl_beside_a_mild_loss.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
-| [A `MERGE` of 600,000 short rows gets `53200` on 512 MiB](large_merge_is_refused_for_memory.md) | refused |
-| [A large `LIMIT` over a `UNION ALL` runs out of memory](limit_over_a_large_union_runs_out_of_memory.md) | refused |
-| [A long text on the way to a result is refused if the query has it twice](long_text_that_is_written_twice_is_refused.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A second change of a table's columns stops the `PURGE` of a capture over its view](second_change_of_columns_stops_a_purge_over_a_view.md) | refused |
@@ -579,6 +571,7 @@ Each has a page: how it showed, its cause, its fix and its test. 957 are mended,
 | [Two idle connections kept every statement over 8 KiB off their node](idle_clients_stop_long_statements.md) | A long statement is parsed again if its `Bind` or `Execute` has not arrived with its `Parse`. |
 | [Eight silent `COPY FROM STDIN` stopped every write on their node](idle_copies_block_all_writes.md) | More than eight loads from slow clients can run at once. They share the same buffers. |
 | [One analyst's half-read results made other users' smaller statements fail for memory](idle_cursors_fail_others_for_memory.md) | A query that is crowded out does its work again, and may repeat its notices. One that can never fit hears so up to a minute later on a busy node. |
+| [An inner join on a coarse key and a computed one takes time by the square of its rows](inner_join_on_a_computed_key_is_quadratic.md) | Such a join has two copies of each row of a side, if the other side's key can fail. |
 | [A stream of inserts keeps a `REFRESH` of several captures from committing](inserts_keep_a_refresh_from_committing.md) | Others' commits to those tables wait for one attempt. |
 | [A window that gave one very long number to every row took the node to many times its memory](large_numeric_in_window_passes_memory_limit.md) |  |
 | [`GROUP BY` on a long text took nodes to many times their memory](long_group_key_passes_memory_limit.md) |  |
@@ -596,6 +589,7 @@ Each has a page: how it showed, its cause, its fix and its test. 957 are mended,
 | [`regexp_replace` and `SIMILAR TO` on `pg_catalog` outlast a timeout](pg_catalog_replacement_cannot_be_stopped.md) | On `pg_catalog`, `SIMILAR TO` gets `0A000`, and so do the replacements that are refused on tables, such as those with a quantifier that is not greedy. |
 | [Refused scenarios kept the nodes busy](refused_scenarios_keep_nodes_busy.md) | A scenario that always passes its timeout no longer gets a level. Many new shapes at once get theirs over several rounds. |
 | [A regular expression could not be stopped](regular_expression_cannot_be_stopped.md) | Such searches are slower. Groups of a match whose bytes times the pattern's states pass 2²⁸ are refused with `54000`. |
+| [A node can be resident above `--memory-mib`](resident_memory_passes_the_limit.md) | A node within about 130 MiB of its limit maps its code again and again, and from then on has about 5,000 more mappings. That was not timed. |
 | [A session could make its node hold any amount of memory, a little at a time](session_state_passes_memory_limit.md) | A session keeps at most 1/32 of `--memory-mib` or 8 MiB, and all together an eighth. One user's many connections can fill that eighth, and others then keep only 32 KiB each. |
 | [A file that got shorter during its load made `COPY` spin for ever](shortened_file_hangs_the_load.md) |  |
 | [While a backup writes to a slow archive, a load from local files waits until it is nearly done](slow_backup_holds_up_loads.md) | Others wait for about a second. The statement that waits keeps its buffers beside theirs. So this goes [for only as many permits as a queue has](stalled_store_lets_all_waiting_loads_in.md), and two backups to a stalled store can still hold up loads. |
@@ -652,6 +646,7 @@ Each has a page: how it showed, its cause, its fix and its test. 957 are mended,
 | [A user without the table reads a chosen customer's total, if his id is a float, has a scale, or orders a window](float_key_or_window_order_singles_out_a_customer.md) | Under `ALL`, such a user can no longer set a fee that is carried along in a hidden `GROUP BY`, until the owner adds a line that names it. |
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |
 | [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
+| [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | Such a `DECLARE` writes lists. A cursor that reads only earlier files now needs a manifest too. |
 | [`CREATE TABLE IF NOT EXISTS` settled for an analyst's capture](if_not_exists_settles_for_an_analysts_capture.md) | PostgreSQL skips whoever owns the relation. |
 | [Errors told the names behind a link that leaves an `--import-folder`, and a link could be swapped after the check](import_folder_tells_of_links_that_leave_it.md) |  |
 | [Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups by customer](inserted_group_key_singles_out_a_customer.md) | Under `ALL`, such a user can no longer insert into that table or set such a key, until the owner adds a line for it. |
@@ -806,8 +801,10 @@ Each has a page: how it showed, its cause, its fix and its test. 957 are mended,
 | [Each scrape of `/metrics` made every node list its segments](scrapes_make_every_node_list_its_segments.md) | Three metrics may be 5 s old. One new request, without which a node asks as before. |
 | [On three nodes in three zones, the loss of one has every query that shuffles refused, after 50 s](shuffle_is_refused_on_three_nodes_with_one_down.md) |  |
 | [On a busy cluster, a shuffle could be refused for two full disks](shuffle_refused_for_full_disks_on_a_busy_cluster.md) |  |
+| [A shuffle can take ten seconds to notice a fault](shuffle_takes_ten_seconds_to_notice_a_fault.md) | A node that answers no ping for a second, or gets no write done for three, may cost a young round, twice at most in one shuffle. Rounds of over 150 ms cause pings and synced probes. |
 | [A holder that fell silent and then lost its connection is not asked again](silent_holder_is_never_asked_again.md) |  |
 | [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) |  |
+| [A node with a slow disk is not put aside while queries spill](slow_disk_is_not_noticed_while_a_query_spills.md) | None. While a single spill keeps growing, the disk still passes for busy, since it may be. |
 | [A slow disk is not noticed for as long as anybody reads a table](slow_disk_is_not_noticed_while_a_table_is_read.md) |  |
 | [A disk that is merely slow does not have its node put aside](slow_disk_or_link_is_not_noticed.md) | A disk that another program keeps busy can pass for slow, as can any busy one on a system without `/proc/self/io`. One that still moves a megabyte a second passes for busy. |
 | [A voter that needs over 20 s to catch up is begun again for ever](slow_learner_never_votes.md) |  |
@@ -919,15 +916,18 @@ Each has a page: how it showed, its cause, its fix and its test. 957 are mended,
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) |  |
+| [A `MERGE` of 600,000 short rows gets `53200` on 512 MiB](large_merge_is_refused_for_memory.md) | None for what fitted. Each lot reads the table again, and may write its files again. |
 | [Large questions in a scenario's statements are asked again and again, until it is refused](large_questions_are_asked_again_until_the_scenario_is_refused.md) | The questions of one capture's statements are in memory together, as in 0.4. A larger one than that quarter is still asked at each point for a second capture. |
 | [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | None where a shard fits. Each portion reads a join's other side again. |
 | [A table whose shard passes a quarter of a node's memory refuses `UNION ALL` and a large `LIMIT`](large_shard_cannot_be_read_in_a_union.md) |  |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
 | [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | A sort can take 15/32 of a node's memory while it spills, and not 10/32. |
+| [A large `LIMIT` over a `UNION ALL` runs out of memory](limit_over_a_large_union_runs_out_of_memory.md) | None for what fitted. |
 | [Of two `REFRESH CAPTURE`s that overlap, one gets `40001` and is not tried again](lone_refresh_is_not_retried_after_a_conflict.md) | The work is done again, and the lost attempt is listed as failed. |
 | [An expression over texts of more than 16 kB a row got `53200`, though its result was short](long_intermediate_texts_are_refused.md) |  |
 | [A text file on S3 that took over three minutes could never be loaded](long_read_from_s3_always_fails.md) |  |
 | [One long text in a table kept its captures from being made](long_text_in_table_refuses_capture.md) | Conditions on such a column are not decided by its range. |
+| [A long text on the way to a result is refused if the query has it twice](long_text_that_is_written_twice_is_refused.md) |  |
 | [A condition failed on rows that a materialised query had left out, if another `WITH` query used it](materialized_query_inside_another_is_no_fence.md) | That of a fence, in those places. A stored capture that says `MATERIALIZED` and now gets a fence is bound to another plan, so it is rerun until it is refreshed: see `unfenced_capture_is_refused`. |
 | [After `RIGHT JOIN … USING` of a `character`, a query grouped by the right side could not show the merged column](merged_character_is_not_its_right_side.md) |  |
 | [A folder table with `month=10`, 11 and 12 can no longer be read once `month=01` arrives](month_01_breaks_a_folder_table.md) | While the guess differs from the table's type, each statement passes once over the list of files. |

@@ -1,6 +1,6 @@
 # A `MERGE` of 600,000 short rows gets `53200` on 512 MiB
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) as a lead, and then a developer
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) as a lead, and then a developer
 
 **Cause.** The pairs that it matches become lookups in its plans. They are held as single values, which with their copies take about 800 bytes a pair, and must fit a quarter of the memory.
 
-**Fix.** None was built. To edit in lots is not sound: rows have no identity, so a later lot could meet a row that an earlier one has changed. It needs lookups that hold vectors. Merge a part of the source at a time.
+**Fix.** After that error the pairs are read again, held as vectors, and carried out in lots by a hash of their key (`session/src/lots.rs`). Rows have no identity, so a later lot could meet a row that an earlier one has changed.
+Each lot therefore only takes its rows out of the table, and what becomes of them is added after the last. An `UPDATE` or `DELETE` that reads other tables goes the same way. A scenario's statements do not.
 
-**Test.** `bugs/open/refused/large_merge_is_refused_for_memory.py`.
+**Test.** `limits::a_change_whose_lookups_do_not_fit_goes_in_lots_and_meets_no_row_twice` in `session`.
 
-**Cost.** None.
+**Cost.** None for what fitted. Each lot reads the table again, and may write its files again.

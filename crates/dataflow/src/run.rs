@@ -187,11 +187,14 @@ impl Dataflow {
                     // Captures, and scenarios on the term executor, turn to other plans when memory is short.
                     let is_plain = goal == Goal::Answer && (!self.is_awaited || executor == Executor::Tables);
                     let task = Arc::new(if is_plain { task.with_shrinking_waves() } else { task });
-                    let may_come_in_waves = executor == Executor::Tables
-                        && !is_encoded
-                        && !may_be_lost
-                        && readers.get(&source).is_some_and(|readers| readers.passes == 1);
-                    let (result, trace, nodes) = self.gather_or_waves(task, may_come_in_waves).await?;
+                    let passes = readers.get(&source).filter(|it| !it.has_one_on_shards).map(|it| it.passes);
+                    let passes = passes.filter(|passes| {
+                        executor == Executor::Tables
+                            && !is_encoded
+                            && !may_be_lost
+                            && (*passes == 1 || task.is_steady())
+                    });
+                    let (result, trace, nodes) = self.gather_or_waves(task, passes).await?;
                     report.nodes = report.nodes.max(nodes);
                     (result, trace)
                 }
@@ -203,16 +206,17 @@ impl Dataflow {
     }
 
     /// A stage's rows, its trace, and on how many nodes it runs. Waves are for rows that are, or prove to be, too many at once.
+    /// They are gathered anew for each of the `passes` over them, which are absent if they cannot come so.
     async fn gather_or_waves(
         &self,
         task: Arc<ShardTask>,
-        may_come_in_waves: bool,
+        passes: Option<usize>,
     ) -> Result<(Input, Option<Trace>, usize)> {
-        if !(may_come_in_waves && task.is_large()) {
+        if !(passes == Some(1) && task.is_large()) {
             let shards = task.shards();
             match task.clone().gather(&shards).await {
                 Ok((output, nodes)) => return Ok((Input::Rows(Arc::new(output.rows)), output.trace, nodes)),
-                Err(error) if may_come_in_waves => task.shrink_waves(shards.len(), error)?,
+                Err(error) if passes.is_some() => task.shrink_waves(shards.len(), error)?,
                 Err(error) => return Err(error),
             }
         }
@@ -227,8 +231,10 @@ fn shuffles(stages: &[Stage]) -> usize {
 /// The stages that read one source.
 #[derive(Default)]
 struct Readers {
-    /// How often they read it on this node. What is read in one pass need never be in memory all at once.
+    /// How often they read it.
     passes: usize,
+    /// Such a one is sent all the rows at once.
+    has_one_on_shards: bool,
     /// The place of the last, after which the source is let go.
     last: usize,
 }
@@ -240,8 +246,8 @@ fn readers(stages: &[Stage]) -> BTreeMap<Source, Readers> {
         stage.plan.walk(&mut |node| {
             let Plan::Scan { source, .. } = node else { return };
             let readers = all.entry(source.clone()).or_default();
-            // A stage that runs for each shard counts as several readers.
-            readers.passes += if stage.runs == Runs::Once { 1 } else { 2 };
+            readers.passes += 1;
+            readers.has_one_on_shards |= stage.runs != Runs::Once;
             readers.last = place;
         });
     }

@@ -103,6 +103,10 @@ impl ShardTask {
         bytes.div_ceil(thresholds.shrink(node.transit.limit_bytes() / WAVE_ONE_IN)).max(1)
     }
 
+    pub fn is_steady(&self) -> bool {
+        algebra::is_steady(&self.step.plan)
+    }
+
     pub fn is_large(&self) -> bool {
         self.waves() > 1
     }

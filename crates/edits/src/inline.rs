@@ -62,7 +62,7 @@ pub(crate) async fn bounded(plan: Plan, reader: &impl Reader) -> Result<Option<V
 }
 
 /// The columns of the statement's plan that hold new values.
-fn new_values(joined: &JoinedChange) -> Vec<Column> {
+pub(crate) fn new_values(joined: &JoinedChange) -> Vec<Column> {
     match &joined.effect {
         Effect::Update(set) => set.iter().map(|(_, column)| *column).collect(),
         Effect::Delete | Effect::Insert => vec![],
@@ -234,19 +234,39 @@ fn distinct(plan: Plan, columns: Vec<Column>, fresh: &mut Fresh) -> Plan {
 async fn by_distinct_rows(joined: &JoinedChange, reader: &impl Reader) -> Result<Edit> {
     let wanted = new_values(joined);
     let (table, _) = outcomes(joined, joined.rows.clone(), &joined.reads, &wanted, reader).await?;
-    let (condition, found) = table.into_found();
-    Ok(edit(joined, condition, wanted.iter().enumerate().map(|(place, column)| found.value(place, column.ty))))
+    Ok(looking_up(joined, table))
+}
+
+/// The edit that changes the rows which are among its `outcomes`.
+pub(crate) fn looking_up(joined: &JoinedChange, outcomes: Constants) -> Edit {
+    let (condition, found) = outcomes.into_found();
+    edit(joined, condition, new_values(joined).iter().enumerate().map(|(place, column)| found.value(place, column.ty)))
 }
 
 /// What a plan gives for each distinct combination of the changed table's columns at these positions, and whether it gives
 /// any of them a choice.
 async fn outcomes(
     joined: &JoinedChange,
-    mut plan: Plan,
+    plan: Plan,
     reads: &[usize],
     wanted: &[Column],
     reader: &impl Reader,
 ) -> Result<(Constants, bool)> {
+    let (plan, key) = plan_of_outcomes(joined, plan, reads, wanted);
+    let rows = bounded(plan, reader).await?.ok_or_else(too_many)?;
+    let row_count = rows.len();
+    let table = Constants::new(key, rows);
+    let has_choice = table.row_count() < row_count;
+    Ok((table, has_choice))
+}
+
+/// With the key by which a row of the table finds its own.
+pub(crate) fn plan_of_outcomes(
+    joined: &JoinedChange,
+    mut plan: Plan,
+    reads: &[usize],
+    wanted: &[Column],
+) -> (Plan, Vec<Expr>) {
     let mut fresh = Fresh::after([&plan]);
     let read: BTreeSet<_> = reads.iter().map(|position| joined.row[*position]).collect();
     let read = Vec::from_iter(read);
@@ -259,11 +279,7 @@ async fn outcomes(
     });
     let plan = distinct(plan, [&read[..], wanted].concat(), &mut fresh);
     let own = own_columns(joined);
-    let rows = bounded(plan, reader).await?.ok_or_else(too_many)?;
-    let row_count = rows.len();
-    let table = Constants::new(read.iter().map(|column| own[column].clone()).collect(), rows);
-    let has_choice = table.row_count() < row_count;
-    Ok((table, has_choice))
+    (plan, read.iter().map(|column| own[column].clone()).collect())
 }
 
 /// A statement cut in two, for a reader who may not see all the columns that it reads: the search for each row's partner, and

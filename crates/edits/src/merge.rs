@@ -14,35 +14,39 @@ use crate::inline::{Reader, bounded, too_many};
 pub struct Matched {
     /// To be made in this order. No row is met by two.
     pub edits: Vec<Edit>,
-    pairs: u64,
+    pub pairs: u64,
 }
 
 impl Matched {
     pub async fn of(merge: &BoundMerge, table: &Table, reader: &impl Reader) -> Result<Matched> {
         let pairs = bounded(merge.pairs.clone(), reader).await?.ok_or_else(too_many)?;
-        let mut matched = Matched { edits: vec![], pairs: pairs.len() as u64 };
-        let deletes = |pair: &Vec<Value>| matches!(pair[merge.reads.len()], Value::Int(action) if merge.actions[action as usize].is_empty());
-        let (deleted, updated): (Vec<_>, Vec<_>) = pairs.into_iter().partition(deletes);
-        let key = Vec::from_iter(merge.reads.iter().map(|position| Expr::from(table.column(*position))));
-        if !deleted.is_empty() {
-            matched.edits.push(Edit::Delete { condition: Constants::new(key.clone(), deleted).has_key() });
-        }
-        if !updated.is_empty() {
-            let (condition, found) = Constants::new(key, updated).into_found();
-            let set = merge.set.iter().zip(1..).map(|(at, place)| (*at, new_value(merge, table, &found, *at, place)));
-            matched.edits.push(Edit::Update { set: set.collect(), condition });
-        }
-        Ok(matched)
+        Ok(Matched { pairs: pairs.len() as u64, edits: edits_for(merge, table, pairs) })
     }
+}
 
-    /// To be given the count of the rows that its edits have changed.
-    pub fn check(&self, changed: u64) -> Result<()> {
-        if changed == self.pairs {
-            return Ok(());
-        }
-        Err(Error::new(Code::new(b"21000"), "MERGE command cannot affect row a second time")
-            .with_hint("Ensure that not more than one source row matches any one target row."))
+pub(crate) fn edits_for(merge: &BoundMerge, table: &Table, pairs: Vec<Vec<Value>>) -> Vec<Edit> {
+    let mut edits = vec![];
+    let deletes = |pair: &Vec<Value>| matches!(pair[merge.reads.len()], Value::Int(action) if merge.actions[action as usize].is_empty());
+    let (deleted, updated): (Vec<_>, Vec<_>) = pairs.into_iter().partition(deletes);
+    let key = Vec::from_iter(merge.reads.iter().map(|position| Expr::from(table.column(*position))));
+    if !deleted.is_empty() {
+        edits.push(Edit::Delete { condition: Constants::new(key.clone(), deleted).has_key() });
     }
+    if !updated.is_empty() {
+        let (condition, found) = Constants::new(key, updated).into_found();
+        let set = merge.set.iter().zip(1..).map(|(at, place)| (*at, new_value(merge, table, &found, *at, place)));
+        edits.push(Edit::Update { set: set.collect(), condition });
+    }
+    edits
+}
+
+/// To be given the count of the rows that a `MERGE`'s edits have changed.
+pub fn check_changed_once(pairs: u64, changed: u64) -> Result<()> {
+    if changed == pairs {
+        return Ok(());
+    }
+    Err(Error::new(Code::new(b"21000"), "MERGE command cannot affect row a second time")
+        .with_hint("Ensure that not more than one source row matches any one target row."))
 }
 
 /// What an updated row gets at a position of the table. Its pair has that at this place after the key.

@@ -68,6 +68,26 @@ pub async fn edit(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> R
     Ok(counts.values().sum())
 }
 
+/// As [`edit`], but the rows that an `UPDATE` changes leave the table. What becomes of them is added to `withheld`.
+pub async fn edit_withholding(
+    call: &Call,
+    loader: &Loader,
+    table: &Entry,
+    change: Edit,
+    withheld: &mut NewFiles,
+) -> Result<u64> {
+    let Edit::Update { set, condition } = change else { return edit(call, loader, table, &change).await };
+    let mut values = Vec::from_iter(row(&table.table).into_iter().map(|(_, column)| Expr::from(column)));
+    set.into_iter().for_each(|(position, value)| values[position] = value);
+    let plan = projection(scan(&table.table).filter(vec![condition.clone()]), values);
+    let rows = run(call, plan, &table.table, Relation::clone(&table.relations[0])).await?;
+    let new = stage(call, loader, table, rows).await?;
+    let removed = edit(call, loader, table, &Edit::Delete { condition }).await?;
+    assert_eq!(removed, new.summary.rows, "each row that leaves has a successor");
+    withheld.append(new);
+    Ok(removed)
+}
+
 /// Whether a file with its mask is better kept than written again.
 fn may_stay(file: &File, table: &Entry, thresholds: Thresholds) -> bool {
     let few_rows = thresholds.shrink(FEW_ROWS);
@@ -114,7 +134,7 @@ pub async fn insert_rows(call: &Call, loader: &Loader, table: &Entry, rows: Batc
 
 /// Fills `new`, which is the next version of `old` and still empty, with these values for each row of `old`.
 pub async fn refill(call: &Call, loader: &Loader, old: &Entry, new: &Entry, values: Vec<Expr>) -> Result<Entry> {
-    let rows = run(call, projection(&old.table, values), &old.table, Relation::clone(&old.relations[0])).await?;
+    let rows = run(call, projection(scan(&old.table), values), &old.table, Relation::clone(&old.relations[0])).await?;
     let files = stage(call, loader, new, rows).await?;
     let filled = new.appended(&files);
     call.transaction.put(filled.clone(), files.staged);
@@ -236,10 +256,11 @@ fn scan(table: &Table) -> Plan {
     Plan::Scan { source: Source::Named(table.name.clone()), columns: row(table) }
 }
 
-fn projection(table: &Table, values: Vec<Expr>) -> Plan {
-    let ids = table.columns.len() as u32..;
+/// Of a table's whole `rows`.
+fn projection(rows: Plan, values: Vec<Expr>) -> Plan {
+    let ids = rows.columns().len() as u32..;
     let columns: Vec<_> = values.iter().zip(ids).map(|(value, id)| Column { id, ty: value.ty() }).collect();
-    columns.iter().zip(values).fold(scan(table), |plan, (column, value)| plan.extend(*column, value)).keep(columns)
+    columns.iter().zip(values).fold(rows, |plan, (column, value)| plan.extend(*column, value)).keep(columns)
 }
 
 /// The rows of a plan that reads nothing but this relation, under the table's name.

@@ -5,7 +5,8 @@
 use algebra::Plan;
 use capture::ask;
 use dataflow::Batches;
-use exact::{Column, Expr, Result, Value};
+use edits::Divisible;
+use exact::{Code, Column, Expr, Result, Value};
 use futures::{StreamExt, TryStreamExt};
 use language::{BoundChange, BoundMerge, CreateTableAs, Edit, Effect, Recipient, Step, Table, WhatIf};
 use load::Loader;
@@ -13,6 +14,7 @@ use statement::{Call, Scope};
 use tables::{Entry, Kind};
 use term_executor::Batch;
 
+use crate::lots::{change_in_lots, latest};
 use crate::outcome::Outcome;
 use crate::{definition, query};
 
@@ -36,25 +38,41 @@ pub(crate) async fn change(
             let rows = tables.insert(loader, table, joined.rows).await?;
             return Ok(Outcome::Done(format!("INSERT 0 {rows}")));
         }
-        BoundChange::Joined(joined) => edits::inline(joined, &tables).await?.edit,
+        BoundChange::Joined(joined) => match edits::inline(joined.clone(), &tables).await {
+            Err(error) if error.code == Code::OUT_OF_MEMORY => {
+                let (_, rows) = tables.change_in_lots(loader, &table.table, Divisible::of_change(&joined)).await?;
+                return Ok(changed(joined.effect == Effect::Delete, rows));
+            }
+            change => change?.edit,
+        },
     };
-    let verb = if matches!(edit, Edit::Delete { .. }) { "DELETE" } else { "UPDATE" };
-    Ok(Outcome::Done(format!("{verb} {}", load::edit(call, loader, table, &edit).await?)))
+    Ok(changed(matches!(edit, Edit::Delete { .. }), load::edit(call, loader, table, &edit).await?))
+}
+
+fn changed(are_deleted: bool, rows: u64) -> Outcome {
+    Outcome::Done(format!("{} {rows}", if are_deleted { "DELETE" } else { "UPDATE" }))
 }
 
 /// Each step writes to the version that the one before has left, and all read those that the statement began with. Gives the
 /// count of rows.
 async fn merge(loader: &Loader, tables: &Tables<'_>, table: &Table, merge: BoundMerge) -> Result<u64> {
     let call = tables.call;
-    let latest = async || call.transaction.find(&table.name).await.map(|found| found.expect("it was there").entry);
-    let matched = edits::Matched::of(&merge, table, tables).await?;
-    let mut rows = 0;
-    for edit in &matched.edits {
-        rows += load::edit(call, loader, &*latest().await?, edit).await?;
-    }
-    matched.check(rows)?;
+    let (pairs, mut rows) = match edits::Matched::of(&merge, table, tables).await {
+        Ok(matched) => {
+            let mut rows = 0;
+            for edit in &matched.edits {
+                rows += load::edit(call, loader, &*latest(call, &table.name).await?, edit).await?;
+            }
+            (matched.pairs, rows)
+        }
+        Err(error) if error.code == Code::OUT_OF_MEMORY => {
+            tables.change_in_lots(loader, table, Divisible::of_merge(&merge, table)?).await?
+        }
+        Err(error) => return Err(error),
+    };
+    edits::check_changed_once(pairs, rows)?;
     for inserted in merge.inserted {
-        rows += tables.insert(loader, &*latest().await?, inserted).await?;
+        rows += tables.insert(loader, &*latest(call, &table.name).await?, inserted).await?;
     }
     Ok(rows)
 }
@@ -124,6 +142,11 @@ impl Tables<'_> {
             return Ok(None);
         }
         Box::pin(load::insert_in_shards(self.call, loader, table, &plan()?, self.scope.inputs())).await
+    }
+
+    async fn change_in_lots(&self, loader: &Loader, table: &Table, change: Divisible<'_>) -> Result<(u64, u64)> {
+        let rows = self.run(change.rows.clone()).await?;
+        Box::pin(change_in_lots(self.call, loader, &table.name, &change, rows)).await
     }
 
     async fn run(&self, plan: Plan) -> Result<Batches> {

@@ -7,8 +7,8 @@ use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::TaskContext;
-use exact::{Column, Columns, Expr, Result, Vector};
-use futures::{StreamExt, TryStreamExt, future};
+use exact::{Code, Column, Columns, Expr, LONG_ROWS_AT_ONCE, Result, Vector};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::frame::Frame;
 use crate::join::Finder;
@@ -107,7 +107,7 @@ impl Chain {
     }
 
     /// Nothing, if no row is left.
-    pub fn apply(&self, batch: &RecordBatch) -> Result<Option<Frame>> {
+    fn apply(&self, batch: &RecordBatch) -> Result<Option<Frame>> {
         let mut frame = Frame::new(batch, &self.inputs);
         for action in &self.actions {
             if frame.rows == 0 {
@@ -135,6 +135,38 @@ impl Chain {
     }
 }
 
+/// The batches that go through a chain. Once the values that it makes of one have been too long, it gets them in pieces.
+pub(crate) struct Feed {
+    batches: Batches,
+    rest: Option<RecordBatch>,
+    rows_max: usize,
+}
+
+impl Feed {
+    pub fn new(batches: Batches) -> Feed {
+        Feed { batches, rest: None, rows_max: usize::MAX }
+    }
+
+    /// The next rows that come out of the chain.
+    pub async fn next(&mut self, chain: &Chain) -> Result<Option<Frame>> {
+        loop {
+            if self.rest.is_none() {
+                self.rest = self.batches.try_next().await?;
+            }
+            let Some(whole) = self.rest.take() else { return Ok(None) };
+            let left = whole.num_rows().saturating_sub(self.rows_max);
+            self.rest = (left > 0).then(|| whole.slice(self.rows_max, left));
+            match if left > 0 { chain.apply(&whole.slice(0, self.rows_max)) } else { chain.apply(&whole) } {
+                Ok(None) => {}
+                Err(error) if error.code == Code::OUT_OF_MEMORY && whole.num_rows() - left > LONG_ROWS_AT_ONCE => {
+                    (self.rest, self.rows_max) = (Some(whole), LONG_ROWS_AT_ONCE);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Compute {
     chain: Chain,
@@ -148,14 +180,17 @@ impl Compute {
         Compute { chain: Chain::new(inputs, links, outputs.iter().copied()), outputs, schema }
     }
 
-    fn apply(&self, rows: &RecordBatch) -> Result<Option<RecordBatch>> {
-        let Some(frame) = self.chain.apply(rows)? else { return Ok(None) };
+    async fn next(&self, feed: &mut Feed) -> Result<Option<RecordBatch>> {
+        let Some(frame) = feed.next(&self.chain).await? else { return Ok(None) };
         batch(&self.schema, self.outputs.iter().map(|column| frame.array(*column)).collect(), frame.rows).map(Some)
     }
 }
 
 impl Step for Compute {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
-        Ok(inputs.remove(0).try_filter_map(move |rows| future::ready(self.apply(&rows))).boxed())
+        let batches = stream::try_unfold((self, Feed::new(inputs.remove(0))), |(compute, mut feed)| async {
+            Ok(compute.next(&mut feed).await?.map(|rows| (rows, (compute, feed))))
+        });
+        Ok(batches.boxed())
     }
 }

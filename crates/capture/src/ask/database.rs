@@ -501,14 +501,19 @@ pub(super) fn changeable<'a>(scope: &'a Scope, step: &Step) -> Result<&'a Table>
     Ok(&found.map_err(|error| step.blame(error))?.entry.table)
 }
 
-/// All the rows, as single values. They are refused once they and their copies would pass the memory for results.
-pub async fn values(call: &Call, mut batches: dataflow::Batches) -> Result<Vec<Vec<Value>>> {
+/// What [`values`] counts for these rows.
+pub fn bytes_as_values(batch: &term_executor::Batch) -> usize {
     /// In a list or a lookup, in its index, and in the plans that carry it.
     const COPIES: usize = 4;
+    COPIES * (batch.size_bytes() + batch.rows * (1 + batch.columns.len()) * size_of::<Value>())
+}
+
+/// All the rows, as single values. They are refused once they and their copies would pass the memory for results.
+pub async fn values(call: &Call, mut batches: dataflow::Batches) -> Result<Vec<Vec<Value>>> {
     let mut held = call.dataflow.node.transit.hold();
     let mut rows = vec![];
     while let Some(batch) = batches.try_next().await? {
-        held.count(COPIES * (batch.size_bytes() + batch.rows * (1 + batch.columns.len()) * size_of::<Value>()))?;
+        held.count(bytes_as_values(&batch))?;
         rows.extend((0..batch.rows).map(|row| batch.columns.iter().map(|column| column.value(row)).collect()));
     }
     Ok(rows)

@@ -41,7 +41,7 @@ use statement::{Call, ResultShape, Rows, Scope};
 
 pub(crate) use self::attempts::admit;
 pub(crate) use self::compose::splice;
-pub use self::database::values;
+pub use self::database::{bytes_as_values, values};
 pub(crate) use self::fault::first_fault;
 pub use self::fault::run_statements;
 use self::naming::declaration_now;

@@ -67,6 +67,48 @@ async fn a_shard_that_does_not_fit_the_memory_for_results_is_read_and_written_in
     assert_eq!(client.run("CREATE TABLE v AS TABLE t LIMIT 333333").await, "SELECT 333333");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_whose_lookups_do_not_fit_goes_in_lots_and_meets_no_row_twice() {
+    let node = Node::start_with(|options| options.memory_bytes = LITTLE_MEMORY_BYTES).await;
+    let mut client = node.client();
+    client.numbers("a", "BY (n)", 60_000, |n| n).await;
+    client.numbers("b", "BY (n)", 60_000, |n| n % 2).await;
+    // Each changed row takes the key of another.
+    let merge = "MERGE INTO a USING b ON a.n = b.n WHEN MATCHED AND b.n = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET n = b.n - 1";
+    assert_eq!(client.run(merge).await, "MERGE 60000");
+    assert_eq!(client.run("SELECT count(*), min(k - n), max(k - n) FROM a").await, "59999|1|1");
+    assert_eq!(client.run("UPDATE a SET n = b.n + 3 FROM b WHERE a.n = b.n").await, "UPDATE 59999");
+    assert_eq!(client.run("SELECT count(*), min(k - n), max(k - n) FROM a").await, "59999|-2|-2");
+    client.run("INSERT INTO b VALUES (777, 1)").await;
+    assert_eq!(client.code(merge).await, "21000");
+    assert_eq!(client.run("DELETE FROM a USING b WHERE a.n = b.n AND a.k >= b.k").await, "DELETE 59997");
+}
+
+#[tokio::test]
+async fn a_long_text_can_be_used_twice_and_handed_on() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.numbers("t", "REPLICATED", 9000, |n| n).await;
+    let long = "rpad(n::text, 17000, repeat('x', 1000))";
+    for sql in [
+        format!("SELECT max(left({long}, 4)), sum(octet_length({long})) FROM t"),
+        format!("SELECT max(left(x, 4)), sum(octet_length(x)) FROM (SELECT {long} AS x FROM t UNION ALL SELECT '') s"),
+    ] {
+        assert_eq!(client.run(&sql).await, "9xxx|153000000", "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_are_read_twice_need_not_fit_the_memory_for_results() {
+    let node = Node::start_with(|options| options.memory_bytes = LITTLE_MEMORY_BYTES).await;
+    let mut client = node.client();
+    client.numbers("t", "BY (n)", 80_000, |n| n).await;
+    let rows = "SELECT n, repeat(md5(n::text), 6) FROM t";
+    let outcome = client.execute(&format!("{rows} UNION ALL {rows} LIMIT 110000")).await;
+    let session::Outcome::Rows(rows) = outcome.unwrap() else { panic!("it is not read out") };
+    assert_eq!(rows.batches.try_fold(0, async |count, batch| Ok(count + batch.rows)).await, Ok(110_000));
+}
+
 #[tokio::test]
 async fn a_short_statement_cannot_fill_the_memory_with_long_values() {
     let node = Node::start().await;

@@ -28,7 +28,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use self::parted::Parted;
 use self::spill::Spill;
 use crate::bounds::pieces;
-use crate::compute::Chain;
+use crate::compute::{Chain, Feed};
 use crate::frame::Frame;
 use crate::step::Step;
 use crate::{BATCH_ROWS, Batches, batch, schema};
@@ -147,7 +147,8 @@ impl Group {
 impl Step for Group {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
         let memory = MemoryConsumer::new("groups").with_can_spill(true).register(context.memory_pool());
-        let run = Run { group: self, input: Some(inputs.remove(0)), memory, spill: None, rows_to_pass: None, context };
+        let input = Some(Feed::new(inputs.remove(0)));
+        let run = Run { group: self, input, memory, spill: None, rows_to_pass: None, context };
         let rounds = stream::try_unfold(run, |mut run| async { Ok(run.round().await?.map(|rows| (rows, run))) });
         Ok(rounds.try_flatten().boxed())
     }
@@ -156,7 +157,7 @@ impl Step for Group {
 struct Run {
     group: Arc<Group>,
     /// Until it ends.
-    input: Option<Batches>,
+    input: Option<Feed>,
     memory: MemoryReservation,
     spill: Option<Spill>,
     /// Once it has given up: how many more rows it hands on ungrouped. More than were expected are grouped again.
@@ -167,16 +168,13 @@ struct Run {
 impl Run {
     /// Works until there are rows to hand on.
     async fn round(&mut self) -> Result<Option<Batches>> {
-        while let (Some(input), Some(rows_left @ 1..)) = (&mut self.input, &mut self.rows_to_pass) {
+        if let (Some(input), Some(rows_left @ 1..)) = (&mut self.input, &mut self.rows_to_pass) {
             self.memory.free();
-            let Some(rows) = input.try_next().await? else {
-                self.input = None;
-                break;
-            };
-            if let Some(frame) = self.group.chain.apply(&rows)? {
+            if let Some(frame) = input.next(&self.group.chain).await? {
                 *rows_left = rows_left.saturating_sub(frame.rows);
                 return Ok(Some(stream::iter([self.group.unfolded(&frame)]).boxed()));
             }
+            self.input = None;
         }
         while self.input.is_some() {
             let schema = self.group.schema.clone();
@@ -205,11 +203,9 @@ impl Run {
         let mut table = Table::new(&self.group);
         let mut rows_folded = 0;
         while let Some(input) = &mut self.input {
-            let Some(rows) = input.try_next().await? else { break };
-            if let Some(frame) = self.group.chain.apply(&rows)? {
-                table = table.fold(&self.group, &frame)?;
-                rows_folded += frame.rows;
-            }
+            let Some(frame) = input.next(&self.group.chain).await? else { break };
+            table = table.fold(&self.group, &frame)?;
+            rows_folded += frame.rows;
             if let (Table::Single(single), None) = (&table, self.rows_to_pass)
                 && self.group.gives_up(rows_folded, single.groups.len())
             {
