@@ -275,29 +275,32 @@ CREATE FUNCTION pg_size_pretty(bytes numeric) RETURNS text RETURN CASE
 
 -- Privileges
 
--- Of a role's name, which is not folded, or of its id.
-CREATE FUNCTION role_id(who text) RETURNS oid RETURN coalesce((SELECT id FROM given.roles WHERE name = who), who::regrole::oid);
+-- A parameter of one of these types takes an id, or else a name just as it is: not folded, and never read as a number.
+CREATE FUNCTION regrole_named(wanted name) RETURNS regrole RETURN quote_ident(wanted)::regrole;
+-- The temporary schema is 0 until it is made.
+CREATE FUNCTION regnamespace_named(wanted text) RETURNS regnamespace RETURN
+  coalesce((SELECT id FROM given.schemas WHERE name = wanted), CASE WHEN wanted = 'pg_temp' THEN 0 END);
 CREATE FUNCTION current_role_id() RETURNS oid RETURN (SELECT id FROM given.roles WHERE name = current_user);
-CREATE FUNCTION has_table_privilege(who text, wanted regclass, privileges text) RETURNS bool RETURN
-  has_privilege(role_id(who), wanted, privileges);
+CREATE FUNCTION has_table_privilege(who regrole, wanted regclass, privileges text) RETURNS bool RETURN
+  has_privilege(who, wanted, privileges);
 CREATE FUNCTION has_table_privilege(wanted regclass, privileges text) RETURNS bool RETURN
   has_table_privilege(current_role_id(), wanted, privileges);
-CREATE FUNCTION has_any_column_privilege(who text, wanted regclass, privileges text) RETURNS bool RETURN
+CREATE FUNCTION has_any_column_privilege(who regrole, wanted regclass, privileges text) RETURNS bool RETURN
   has_table_privilege(who, wanted, privileges);
 CREATE FUNCTION has_any_column_privilege(wanted regclass, privileges text) RETURNS bool RETURN
   has_table_privilege(wanted, privileges);
-CREATE FUNCTION has_column_privilege(who text, wanted regclass, column_name text, privileges text) RETURNS bool RETURN
+CREATE FUNCTION has_column_privilege(who regrole, wanted regclass, column_name text, privileges text) RETURNS bool RETURN
   has_table_privilege(who, wanted, privileges);
 CREATE FUNCTION has_column_privilege(wanted regclass, column_name text, privileges text) RETURNS bool RETURN
   has_table_privilege(wanted, privileges);
-CREATE FUNCTION has_schema_privilege(who text, wanted text, privileges text) RETURNS bool RETURN
-  wanted = 'pg_temp' OR (SELECT name = 'pg_temp' OR has_privilege(role_id(who), id, privileges) FROM given.schemas WHERE wanted IN (name, id::text));
-CREATE FUNCTION has_schema_privilege(wanted text, privileges text) RETURNS bool RETURN
+CREATE FUNCTION has_schema_privilege(who regrole, wanted regnamespace, privileges text) RETURNS bool RETURN
+  wanted = 0 OR (SELECT name = 'pg_temp' OR has_privilege(who, id, privileges) FROM given.schemas WHERE id = wanted);
+CREATE FUNCTION has_schema_privilege(wanted regnamespace, privileges text) RETURNS bool RETURN
   has_schema_privilege(current_role_id(), wanted, privileges);
-CREATE FUNCTION has_database_privilege(who text, wanted text, privileges text) RETURNS bool RETURN (
-  SELECT is_administrator OR privileges ~* '(^|,) *(connect|temp|temporary) *(,|$)' FROM given.roles WHERE id = role_id(who));
+CREATE FUNCTION has_database_privilege(who regrole, wanted text, privileges text) RETURNS bool RETURN (
+  SELECT is_administrator OR privileges ~* '(^|,) *(connect|temp|temporary) *(,|$)' FROM given.roles WHERE id = who);
 CREATE FUNCTION has_database_privilege(wanted text, privileges text) RETURNS bool RETURN
   has_database_privilege(current_role_id(), wanted, privileges);
-CREATE FUNCTION pg_has_role(who text, wanted text, privileges text) RETURNS bool RETURN
-  has_privilege(role_id(who), role_id(wanted), privileges);
-CREATE FUNCTION pg_has_role(wanted text, privileges text) RETURNS bool RETURN pg_has_role(current_role_id(), wanted, privileges);
+CREATE FUNCTION pg_has_role(who regrole, wanted regrole, privileges text) RETURNS bool RETURN
+  has_privilege(who, wanted, privileges);
+CREATE FUNCTION pg_has_role(wanted regrole, privileges text) RETURNS bool RETURN pg_has_role(current_role_id(), wanted, privileges);

@@ -89,7 +89,12 @@ impl Compiler {
 
     fn defined(&self, function: &definitions::Function, mut inputs: Vec<Scalar>) -> Result<Scalar> {
         inputs.resize(function.parameters.len(), Scalar::constant(PgType::named("unknown"), Value::Null));
-        let inputs = inputs.into_iter().zip(&function.parameters).map(|(input, (_, ty))| self.coerce(input, *ty));
+        let inputs = inputs.into_iter().zip(&function.parameters).map(|(input, (_, ty))| match ty.name() {
+            kind @ ("regrole" | "regnamespace") if input.ty.is_string() || input.ty.is_unknown() => {
+                self.call_named(&format!("{kind}_named"), vec![input])
+            }
+            _ => self.coerce(input, *ty),
+        });
         let inputs = inputs.collect::<Result<_>>()?;
         let parameters = function.parameters.iter().map(|(name, ty)| Column::new(name, *ty)).collect();
         let body = self.defining(|| self.scalar(&function.body, &Scope::new(parameters, None)))?;

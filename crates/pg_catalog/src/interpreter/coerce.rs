@@ -84,7 +84,8 @@ impl Compiler {
         };
         Ok(Scalar::computed(to, vec![name, found], move |values| match values {
             [Value::Text(name), Value::Null] => {
-                number(name).map_err(|_| Error::new(code, format!("{noun} \"{name}\" does not exist")))
+                let meant = language::split_names(name, '.').map_or(name.to_string(), |parts| parts.join("."));
+                number(name).map_err(|_| Error::new(code, format!("{noun} \"{meant}\" does not exist")))
             }
             _ => Ok(values[1].clone()),
         }))

@@ -144,6 +144,27 @@ fn roles_and_privileges_are_listed_as_in_postgresql() {
 }
 
 #[test]
+fn a_privilege_function_tells_a_name_from_an_id_by_its_type() {
+    let mut both = Both::start();
+    both.execute(r#"CREATE TABLE t (a integer); CREATE ROLE "10"; CREATE SCHEMA "2200""#);
+    for asked in [
+        "has_table_privilege('t', 'SELECT')",
+        "has_table_privilege('10', 't', 'SELECT')",
+        "has_table_privilege(10, 't', 'SELECT')",
+        "pg_has_role('10', 10, 'MEMBER')",
+        "has_schema_privilege('ann', '2200', 'USAGE')",
+        "has_schema_privilege('ann', 2200, 'USAGE')",
+    ] {
+        let [ours, theirs] = both.connections.each_mut().map(|it| value(it, &format!("SELECT {asked}")));
+        assert_eq!(ours, theirs, "{asked}");
+    }
+    for name in ["ANN", "\"ann\"", "11"] {
+        let [ours, theirs] = both.run_as("none", &format!("SELECT pg_has_role('{name}', 'MEMBER')"));
+        assert_eq!(ours, theirs, "{name}");
+    }
+}
+
+#[test]
 fn a_grant_passes_on_what_its_sender_may() {
     let mut both = Both::start();
     both.execute("CREATE TABLE t (a integer); CREATE TABLE seen (a integer); CREATE TABLE unseen (a integer)");
