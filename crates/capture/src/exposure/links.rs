@@ -1,15 +1,17 @@
 //! Which columns of its tables a query compares with each other.
+//!
+//! A comparison needs no `<`: `id - min(id) OVER ()` is one as soon as anything is decided by it, under whatever name and however far
+//! above. So every function of several rows' values that has a part in a decision compares them, but for those that are known not to.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
-use algebra::{Plan, Source};
-use exact::{Column, Columns, Expr, Fold, Function, Type};
+use algebra::Plan;
+use exact::{Column, Columns, Expr, Function, Type};
 use itertools::Itertools;
 
-use super::hidden_keys::{amounts, hidden_keys};
-
-/// A table, and a position among its columns.
-pub(super) type TableColumn<'a> = (&'a str, usize);
+use super::hidden_keys::hidden_keys;
+use super::lineage::{Lineage, TableColumn};
+use super::uses::{Uses, computed};
 
 /// The query compares a value that is made of `own` with one that is made of `other`. Each link is there both ways.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -25,120 +27,111 @@ pub(super) struct Link<'a> {
 pub(super) fn links<'a>(query: &'a Plan) -> BTreeSet<Link<'a>> {
     let mut operators = vec![];
     query.walk(&mut |operator| operators.push(operator));
-    let mut lineage = Lineage::default();
     operators.reverse();
-    operators.iter().for_each(|operator| lineage.take_in(operator));
-    let amounts = amounts(&operators, &lineage);
-    let settled = |link: Link<'a>| Link { is_amount: link.is_amount && amounts.contains(&link.own), ..link };
-    lineage.links = std::mem::take(&mut lineage.links).into_iter().map(settled).collect();
-    for (key, is_amount) in hidden_keys(&operators, &lineage) {
+    let lineage = &Lineage::new(&operators);
+    let uses = &Uses::new(&operators, lineage);
+    let mut search = Search { lineage, uses, links: BTreeSet::new() };
+    operators.iter().for_each(|operator| search.take_in(operator));
+    for (key, is_amount) in hidden_keys(&operators, lineage, uses) {
         let with_itself = |own| Link { own, other: own, is_equality: false, is_amount };
-        lineage.links.extend(lineage.of([key]).into_iter().map(with_itself));
+        search.links.extend(lineage.of([key]).into_iter().map(with_itself));
     }
-    lineage.links
+    search.links
 }
 
-/// What the columns of a query are made of.
-#[derive(Default)]
-pub(super) struct Lineage<'a> {
-    origins: HashMap<Column, BTreeSet<TableColumn<'a>>>,
-    /// The scans and windows that each comes from, by their first columns. Values that agree in these are of one row.
-    scans: HashMap<Column, Columns>,
-    /// Those that may have a value of one row, and not only sums and counts.
-    of_one_row: Columns,
+struct Search<'q, 'a> {
+    lineage: &'q Lineage<'a>,
+    uses: &'q Uses<'a>,
     links: BTreeSet<Link<'a>>,
 }
 
-impl<'a> Lineage<'a> {
-    /// Its inputs come first.
-    fn take_in(&mut self, operator: &'a Plan) {
-        match operator {
-            Plan::Scan { source: Source::Named(table), columns } => {
-                self.origins.extend(columns.iter().map(|(at, column)| (*column, [(table.as_str(), *at)].into())));
-                self.scans.extend(columns.iter().map(|(_, column)| (*column, Columns::from_iter([columns[0].1]))));
-                self.of_one_row.extend(columns.iter().map(|(_, column)| *column));
+impl<'a> Search<'_, 'a> {
+    fn take_in(&mut self, operator: &Plan) {
+        let keys = match operator {
+            Plan::Aggregate { keys, .. } => &keys[..],
+            Plan::Window { window, .. } => &window.partition,
+            Plan::Extend { .. } => &[],
+            _ => return operator.exprs().into_iter().for_each(|value| self.look_into(value, true, true)),
+        };
+        // Grouping by a union's column pairs the rows of its branches, as `INTERSECT` does.
+        for key in keys {
+            for (a, b) in self.lineage.of([*key]).iter().tuple_combinations().filter(|(a, b)| a.0 != b.0) {
+                self.link([*a, *b], true, |_| false);
             }
-            Plan::Union { inputs, columns } => {
-                let pairs = inputs.iter().flat_map(|input| columns.iter().zip(input.columns()));
-                pairs.for_each(|(column, theirs)| self.derive(*column, [theirs]));
-            }
-            Plan::Aggregate { keys, aggregates, .. } => {
-                for (column, aggregate) in aggregates {
-                    self.derive(*column, aggregate.argument.columns());
-                    if matches!(aggregate.fold, Fold::Sum | Fold::Count) {
-                        self.of_one_row.remove(column);
-                    }
+        }
+        for (column, value) in computed(operator) {
+            self.look_into(&value, self.uses.deciding.contains(&column), false);
+        }
+    }
+
+    fn look_into(&mut self, value: &Expr, decides: bool, is_condition: bool) {
+        use Function::*;
+        let Expr::Call { function, args, ty } = value else { return };
+        args.iter().for_each(|arg| self.look_into(arg, decides || *ty == Type::Bool, is_condition));
+        match function {
+            And | Or | Not | Case | Coalesce | Append | Concat => {}
+            // Not side by side, since `a - b = 0` joins too.
+            _ if *ty == Type::Bool => {
+                for (one, other) in value.columns().iter().tuple_combinations() {
+                    self.tested(function, [*one, *other], is_condition);
                 }
-                self.group_by(keys);
             }
-            Plan::Window { window, .. } => {
-                let read = Vec::from_iter(operator.exprs().into_iter().flat_map(Expr::columns));
-                for (column, _) in &window.calls {
-                    self.derive(*column, read.clone());
-                    self.scans.entry(*column).or_default().insert(window.calls[0].0);
-                }
-                self.group_by(&window.partition);
-            }
-            Plan::Extend { column, .. } | Plan::Series { column, .. } => self.derive(*column, operator.reads()),
+            _ if decides => args.iter().tuple_combinations().for_each(|(a, b)| self.combined(function, [a, b])),
             _ => {}
         }
-        let is_condition = matches!(operator, Plan::Filter { .. } | Plan::Join { .. });
-        let mut parts = operator.exprs();
-        while let Some(part) = parts.pop() {
-            use Function::*;
-            let Expr::Call { function, args, ty } = part else { continue };
-            parts.extend(args);
-            let is_equality = matches!(function, Equal | NotEqual | Same);
-            if *ty == Type::Bool && !matches!(function, And | Or | Not | Case | Coalesce) {
-                // Not side by side, since `a - b = 0` joins too. `Same` pairs a subquery's outer rows with themselves.
-                let columns = part.columns().into_iter().map(|column| (column, self.of([column]))).collect_vec();
-                for ((one, ours), (other, theirs)) in columns.iter().tuple_combinations() {
-                    for (a, b) in ours.iter().cartesian_product(theirs).filter(|(a, b)| a != b || *function != Same) {
-                        if is_equality || is_condition || a.0 != b.0 {
-                            self.link(Link { own: *a, other: *b, is_equality, is_amount: false });
-                        } else if self.scans.get(one) != self.scans.get(other) {
-                            let is_windowed = !self.scans[one].is_disjoint(&self.scans[other]);
-                            let is_amount = is_windowed || self.is_total(*one) || self.is_total(*other);
-                            self.link(Link { own: *a, other: *b, is_equality, is_amount });
-                        }
-                    }
-                }
+    }
+
+    /// Two columns in one test.
+    fn tested(&mut self, function: &Function, columns: [Column; 2], is_condition: bool) {
+        let Search { lineage, uses, .. } = *self;
+        let is_equality = matches!(function, Function::Equal | Function::NotEqual | Function::Same);
+        let ([ours, theirs], scans) = (columns.map(|it| lineage.of([it])), columns.map(|it| lineage.scans([it])));
+        // `Same` pairs a subquery's outer rows with themselves.
+        for (a, b) in ours.iter().cartesian_product(&theirs).filter(|(a, b)| a != b || *function != Function::Same) {
+            if is_equality || is_condition || a.0 != b.0 {
+                self.link([*a, *b], is_equality, |_| false);
+            } else if scans[0] != scans[1] {
+                let is_summary = !scans[0].is_disjoint(&scans[1]) || columns.iter().any(|it| lineage.is_total(*it));
+                self.link([*a, *b], false, |own| is_summary && uses.stored_amounts.contains(own));
             }
         }
     }
 
-    /// Grouping by a union's column pairs the rows of its branches, as `INTERSECT` does.
-    fn group_by(&mut self, keys: &[Column]) {
-        for key in keys {
-            self.of([*key])
-                .iter()
-                .tuple_combinations()
-                .filter(|(a, b)| a.0 != b.0)
-                .for_each(|(a, b)| self.link(Link { own: *a, other: *b, is_equality: true, is_amount: false }));
+    /// Two operands of a function whose value has a part in a decision.
+    fn combined(&mut self, function: &Function, operands: [&Expr; 2]) {
+        let Search { lineage, uses, .. } = *self;
+        let [our_rows, their_rows] = operands.map(|it| lineage.scans(it.columns()));
+        if our_rows == their_rows || operands.iter().flat_map(|it| it.columns()).all(|it| lineage.is_total(it)) {
+            return;
         }
-    }
-
-    fn link(&mut self, link: Link<'a>) {
-        self.links.extend([Link { own: link.other, other: link.own, ..link }, link]);
-    }
-
-    fn derive(&mut self, column: Column, from: impl IntoIterator<Item = Column>) {
-        for part in from {
-            let (origins, scans) = (self.of([part]), self.scans.get(&part).cloned().unwrap_or_default());
-            self.origins.entry(column).or_default().extend(origins);
-            self.scans.entry(column).or_default().extend(scans);
-            if !self.is_total(part) {
-                self.of_one_row.insert(column);
+        let measures = operands.iter().filter(|it| lineage.is_measure(it)).count();
+        let builds_amount = measures > 0 || operands.iter().all(|operand| self.accumulates(function, operand));
+        let [ours, theirs] = operands.map(|it| lineage.of(it.columns()));
+        for (a, b) in ours.iter().cartesian_product(&theirs) {
+            // A column that is on both sides, as in `fee - fee * discount`, may still be of one row.
+            let [here, there] = [(a, 0), (b, 1)].map(|(it, side)| lineage.rows_of(*it, operands[side].columns()));
+            if here != there && (a == b || !builds_amount) {
+                self.link([*a, *b], false, |own| measures == 2 || uses.stored_amounts.contains(own));
             }
         }
     }
 
-    /// Whether it is made of sums and counts alone.
-    pub(super) fn is_total(&self, column: Column) -> bool {
-        !self.of_one_row.contains(&column)
+    /// Whether an operand is added or multiplied in, and not taken away or divided by under cover of that.
+    fn accumulates(&self, function: &Function, operand: &Expr) -> bool {
+        use Function::*;
+        let inverts = |part: &Expr| match (function, part) {
+            (Add, Expr::Call { function: Subtract | Negate, args, .. })
+            | (Multiply, Expr::Call { function: Divide, args, .. }) => !args[args.len() - 1].columns().is_empty(),
+            (_, Expr::Literal(value, ty)) => value.to_text(*ty).is_some_and(|text| text.starts_with('-')),
+            _ => false,
+        };
+        let parts = self.lineage.parts(operand.columns(), &Columns::new());
+        let mut values = parts.iter().filter_map(|it| self.lineage.definitions.get(it).copied()).chain([operand]);
+        matches!(function, Add | Multiply) && !values.any(|value| value.contains(&inverts))
     }
 
-    pub(super) fn of(&self, columns: impl IntoIterator<Item = Column>) -> BTreeSet<TableColumn<'a>> {
-        columns.into_iter().filter_map(|column| self.origins.get(&column)).flatten().copied().collect()
+    fn link(&mut self, [a, b]: [TableColumn<'a>; 2], is_equality: bool, is_amount: impl Fn(&TableColumn<'a>) -> bool) {
+        let link = |(own, other)| Link { own, other, is_equality, is_amount: is_amount(&own) };
+        self.links.extend([(a, b), (b, a)].map(link));
     }
 }

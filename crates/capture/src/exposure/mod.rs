@@ -7,9 +7,14 @@
 //!
 //! To set a key, or to insert a row, also picks the rows that are then joined: `SET id = 7` leaves only the calls of customer 7.
 //! `SET plan_id = 7` is the same statement, and only the owner can tell the two apart. So that too takes a line which names it.
+//!
+//! **A column is a key if its value in one row bears on another row, unless that is proved harmless.** Rows meet in two ways: an
+//! expression has values of several (`links.rs`), or an operator puts them together or in order (`hidden_keys.rs`).
 
 mod hidden_keys;
+mod lineage;
 mod links;
+mod uses;
 
 use std::collections::BTreeSet;
 

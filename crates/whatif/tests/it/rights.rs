@@ -595,6 +595,8 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
         .unwrap();
     let weighted = |weight: &str| format!("SELECT sum(x), count(id) FROM (SELECT id, fee * {weight} AS x FROM t) w");
     let ranked = |order: &str| format!("(SELECT *, rank() OVER (ORDER BY {order}) AS r FROM t) w");
+    let tested = |value: &str| format!("(SELECT *, {value} AS x FROM t) w WHERE x < 1");
+    let first = "(SELECT * FROM t ORDER BY id LIMIT 1) w";
     let mut faults = vec![];
     // Which are refused of an insertion, a new id and a scaled fee.
     for (query, refused) in [
@@ -629,6 +631,26 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
         ("SELECT sum(fee) FILTER (WHERE id >= m) FROM (SELECT *, max(id) OVER () AS m FROM t) w".into(), "insert id"),
         ("SELECT sum(CASE WHEN id > (SELECT avg(id) FROM t) THEN fee END) FROM t".into(), "insert id"),
         ("SELECT sum(CASE WHEN fee > (SELECT avg(fee) FROM t) THEN fee END) FROM t".into(), "insert"),
+        (format!("SELECT region, min(r) FROM {} GROUP BY 1", ranked("id")), "insert id"),
+        (format!("SELECT r FROM {} ORDER BY minutes", ranked("id")), "insert id"),
+        (format!("SELECT sum(r * s) FROM (SELECT r, rank() OVER (ORDER BY d) AS s FROM {}) x", ranked("id")), "insert id"),
+        (format!("SELECT sum(fee) FROM {}", tested("id - min(id) OVER ()")), "insert id"),
+        (format!("SELECT sum(fee) FROM {}", tested("id - (SELECT min(id) FROM t)")), "insert id"),
+        (format!("SELECT sum(fee) FROM {}", tested("id * (SELECT 1 / avg(id) FROM t)")), "insert id"),
+        (format!("SELECT sum(fee) FROM {}", tested("id + (SELECT -min(minutes) FROM t)")), "insert id"),
+        (format!("SELECT sum(fee) FROM {}", tested("fee - avg(fee) OVER ()")), "insert"),
+        (format!("SELECT count(*) FROM {}", tested("fee - fee * (SELECT max(d) FROM t)")), ""),
+        (format!("SELECT count(*) FROM {}", tested("fee + (SELECT max(d) FROM t)")), ""),
+        ("SELECT sum(fee) FILTER (WHERE id <= m), min(m) FROM (SELECT *, min(id) OVER () AS m FROM t) w".into(), "insert id"),
+        (format!("SELECT min(id), sum(fee) FROM {first}"), "insert id"),
+        (format!("SELECT count(*) FROM {first}, generate_series(1, minutes)"), "insert id"),
+        (format!("SELECT count(*) FROM (SELECT region FROM {first} INTERSECT SELECT 'n') x"), "insert id"),
+        ("SELECT x FROM (SELECT id, 1 AS x FROM t WHERE d > 1 UNION ALL SELECT id, 0 FROM t WHERE d <= 1) u ORDER BY id LIMIT 1".into(), "insert id"),
+        ("SELECT region, max(fee) FROM t GROUP BY 1 ORDER BY 2 LIMIT 1".into(), "insert"),
+        ("SELECT region, percentile_disc(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY 1 ORDER BY 2 LIMIT 1".into(), "insert"),
+        ("SELECT max(fee), sum(minutes) FROM (SELECT fee, minutes FROM t ORDER BY minutes LIMIT 2) w".into(), "insert"),
+        ("SELECT region, sum(fee) / nullif(sum(sum(fee)) OVER (), 0) FROM t GROUP BY 1".into(), ""),
+        ("SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY ROLLUP (1)".into(), ""),
     ] {
         admin.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann")).unwrap();
         let mut steps = vec![
