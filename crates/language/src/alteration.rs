@@ -6,7 +6,9 @@ use exact::{Code, Error, Expr, Result, Type, Value};
 use sqlparser::ast;
 
 use crate::table::repeated_column;
-use crate::{Binder, CreateTable, Declared, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind};
+use crate::{
+    Binder, CreateTable, Dates, Declared, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind,
+};
 
 /// `CREATE TABLE name [(column, …)] AS [WHAT IF (…)] SELECT …`
 #[derive(Clone, Debug)]
@@ -85,13 +87,13 @@ pub struct Written(pub(crate) Arc<ast::Expr>);
 
 impl TableColumn {
     /// Gives it a default, or none.
-    pub fn set_default(&mut self, written: Option<&Written>) -> Result<()> {
-        self.default = written.map_or(Ok(Value::Null), |written| bind::column_default(&written.0, self))?;
+    pub fn set_default(&mut self, written: Option<&Written>, dates: Dates) -> Result<()> {
+        self.default = written.map_or(Ok(Value::Null), |written| bind::column_default(&written.0, self, dates))?;
         let unlimited = TableColumn::new(self.name.clone(), Type::Numeric);
         // A quoted literal or a cast is a float from the start.
         let number = written.filter(|written| self.ty.is_number() || (self.ty.is_float() && is_a_number(&written.0)));
-        self.unrounded_default = number.and_then(|number| bind::column_default(&number.0, &unlimited).ok());
-        self.uncast_default = written.and_then(|written| match bind::free_constant(&written.0) {
+        self.unrounded_default = number.and_then(|number| bind::column_default(&number.0, &unlimited, dates).ok());
+        self.uncast_default = written.and_then(|written| match bind::free_constant(&written.0, dates) {
             Ok((value, Some(ty))) if ty.is_moment() && ty != self.ty => Some((value, ty)),
             Ok((value @ Value::Text(_), None | Some(Type::Text))) if self.has_cut(&value) => Some((value, Type::Text)),
             _ => None,
@@ -111,7 +113,7 @@ impl TableColumn {
         };
         let table = Table { name: String::new(), columns: vec![TableColumn::new(old.name.clone(), ty)] };
         let column = Written::column(&Name { text: old.name.clone(), position: 1 });
-        self.default = column.assigned_to(self, &table)?.evaluate_row(&|_| value.clone())?;
+        self.default = column.assigned_to(self, &table, Dates::MonthFirst)?.evaluate_row(&|_| value.clone())?;
         self.unrounded_default.clone_from(&old.unrounded_default);
         self.uncast_default = ((ty.is_moment() && ty != self.ty) || self.has_cut(value)).then(|| (value.clone(), ty));
         Ok(())
@@ -125,8 +127,8 @@ impl TableColumn {
 
 impl Written {
     /// As the value that a column is given, from the row of a table.
-    pub fn assigned_to(&self, column: &TableColumn, table: &Table) -> Result<Expr> {
-        bind::assigned_from_row(&self.0, column, table)
+    pub fn assigned_to(&self, column: &TableColumn, table: &Table, dates: Dates) -> Result<Expr> {
+        bind::assigned_from_row(&self.0, column, table, dates)
     }
 
     /// Just a column.

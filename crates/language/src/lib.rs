@@ -41,8 +41,8 @@ pub use external::{CreateExternalTable, StoredAs};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{
-    HasColumn, casts_to_date, columns_written, identifiers, long_names, notice_of_truncation,
-    ordered_date_in_statement, ordered_date_in_string, parse, truncated, with_names_truncated,
+    HasColumn, check_constants_are_unambiguous, columns_written, identifiers, long_names, notice_of_truncation, parse,
+    truncated, with_names_truncated,
 };
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient, feeding_nothing};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};

@@ -86,30 +86,9 @@ impl Inquiry<'_> {
         Account::current().within(QUERY_TIMEOUT, in_turn).await
     }
 
-    /// The interpreter reads the month first.
-    fn check_no_ordered_date(&self) -> Result<()> {
-        let in_argument = |argument: &Argument| match argument {
-            Argument::Untyped(Some(text)) | Argument::Array(Some(text), _) => {
-                language::ordered_date_in_string(text).is_some()
-            }
-            Argument::Typed(exact::Value::Text(text), _) => language::ordered_date_in_string(text).is_some(),
-            _ => false,
-        };
-        if language::ordered_date_in_statement(&self.statement.text).is_none()
-            && !self.arguments.iter().any(in_argument)
-        {
-            return Ok(());
-        }
-        Err(Error::unsupported("under DateStyle DMY, a date such as 01/04/2026 on pg_catalog")
-            .with_hint("Write it as 2026-04-01."))
-    }
-
     async fn surroundings(&self, session: &Session) -> Result<Surroundings> {
         let Inquiry { statement, cluster, .. } = self;
         session.admit(&statement.command)?;
-        if session.setting("datestyle")?.contains("DMY") {
-            self.check_no_ordered_date()?;
-        }
         if pg_catalog::reads_entries(statement) {
             session.note_listing().await?;
         }

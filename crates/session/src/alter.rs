@@ -6,7 +6,7 @@
 use algebra::Distribution;
 use exact::{Code, Column, Error, Expr, Function, Result};
 use language::{
-    AlterTable, Alteration, AsStored, DropNames, Name, Statement, Table, TableColumn, Written, quote_with_schema,
+    AlterTable, Alteration, AsStored, Dates, DropNames, Name, Statement, Table, TableColumn, Written, quote_with_schema,
 };
 use load::Loader;
 use statement::Call;
@@ -111,7 +111,9 @@ impl Shape<'_> {
 
     fn apply(&mut self, call: &Call, alteration: &Alteration) -> Result<()> {
         match alteration {
-            Alteration::SetDefault { column, .. } => column_mut(&mut self.table, column)?.set_default(None)?,
+            Alteration::SetDefault { column, .. } => {
+                column_mut(&mut self.table, column)?.set_default(None, call.dates)?
+            }
             Alteration::SetNotNull { column, .. } => column_mut(&mut self.table, column)?.not_null = false,
             Alteration::DropColumn { column, if_exists: true, .. } if !has(&self.table, &column.text) => {
                 call.notice(format!("column \"{}\" does not exist, skipping", column.text));
@@ -123,7 +125,7 @@ impl Shape<'_> {
                 self.dropped.push(self.old.table.position(column)?);
                 self.cascading.extend(self.dropped.last().filter(|_| *cascade));
             }
-            Alteration::SetType { column, to, using } => self.retype(column, to, using.as_ref())?,
+            Alteration::SetType { column, to, using } => self.retype(column, to, using.as_ref(), call.dates)?,
             Alteration::AddColumn { column, if_not_exists } if has(&self.table, &column.name) => {
                 let error = existing_column(&column.name, &self.table);
                 if !if_not_exists {
@@ -143,7 +145,7 @@ impl Shape<'_> {
         Ok(())
     }
 
-    fn retype(&mut self, column: &Name, to: &TableColumn, using: Option<&Written>) -> Result<()> {
+    fn retype(&mut self, column: &Name, to: &TableColumn, using: Option<&Written>, dates: Dates) -> Result<()> {
         let old = &self.old.table;
         let position = self.table.position(column)?;
         let old_position = old.position(column)?;
@@ -157,7 +159,7 @@ impl Shape<'_> {
         }
         let mut new = TableColumn { not_null: before.not_null, ..to.clone() };
         new.inherit_default(before)?;
-        self.values[position] = using.unwrap_or(&Written::column(column)).assigned_to(&new, old)?;
+        self.values[position] = using.unwrap_or(&Written::column(column)).assigned_to(&new, old, dates)?;
         self.table.columns[position] = new;
         self.retyped.push(old_position);
         Ok(())
@@ -264,7 +266,9 @@ async fn apply(call: &Call, entry: Entry, alteration: &Alteration) -> Result<Ent
         }
         Alteration::RenameColumn { to, .. } if has(&table, &to.text) => return Err(existing_column(&to.text, &table)),
         Alteration::RenameColumn { column, to } => column_mut(&mut table, column)?.name.clone_from(&to.text),
-        Alteration::SetDefault { column, default } => column_mut(&mut table, column)?.set_default(default.as_ref())?,
+        Alteration::SetDefault { column, default } => {
+            column_mut(&mut table, column)?.set_default(default.as_ref(), call.dates)?
+        }
         Alteration::SetNotNull { column, not_null } => {
             let is_null = Expr::call(Function::IsNull, vec![table.column(table.position(column)?).into()])?;
             if *not_null && load::has_row(call, &entry, &is_null).await? {

@@ -38,26 +38,24 @@ pub(crate) fn describe_at<'a>(
 ) -> BoxFuture<'a, Result<(Description, ResultShape)>> {
     let describing = async move {
         let (resolved, names) = resolver.resolve(statement, depth).await?;
-        let dates =
-            if depth == 0 { date_style::dates(&resolver, statement, &resolved, &names)? } else { Dates::default() };
-        describe_resolved(resolver, resolved.statement(), names, dates, point, depth)
+        let dates = date_style::dates(resolver, statement, (&resolved, &names), depth).await?;
+        describe_resolved(Resolver { dates, ..resolver }, resolved.statement(), names, point, depth)
             .await
             .map_err(|error| resolved.blame(error))
     };
     describing.boxed()
 }
 
-async fn describe_resolved(
+pub(crate) async fn describe_resolved(
     resolver: Resolver<'_>,
     statement: &Statement,
     mut names: Names,
-    dates: Dates,
     point: &[Coordinate],
     depth: usize,
 ) -> Result<(Description, ResultShape)> {
     questions::describe(resolver, statement, &mut names, point, depth).boxed().await?;
     let Names { scope, mentioned, what_if, .. } = names;
-    let mut binder = resolver.binder(&scope, point).with_dates(dates);
+    let mut binder = resolver.binder(&scope, point);
     let (fields, shape) = match &statement.command {
         Command::Select { explain: None, select, .. } if depth > 0 => {
             let query = binder.query(select)?;
@@ -71,6 +69,9 @@ async fn describe_resolved(
     };
     // The binder is now at a point of the sweep, if the statement is one.
     ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
+    if resolver.dates == Dates::Unambiguous {
+        date_style::bind_the_rest(&mut binder, &statement.command, &scope, (&mentioned, &what_if))?;
+    }
     let mut description = Description { fields, ..Description::of_parameters(&binder) };
     if let Command::Explore { how, select, .. } = &statement.command
         && !description.inferred.is_empty()
@@ -78,7 +79,7 @@ async fn describe_resolved(
         for own in
             explore::points_of_each_type(&mut resolver.binder(&scope, point), &scope, &what_if, how.axes(), select)?
         {
-            let mut there = resolver.binder(&scope, point).with_dates(dates);
+            let mut there = resolver.binder(&scope, point);
             // A use in an axis or the target is the first.
             how.queries().try_for_each(|query| there.query_of_baseline(query).map(|_| ()))?;
             there.move_to([&own, point].concat());
@@ -184,7 +185,8 @@ pub(crate) fn run_inside<'a>(
             user: &call.user,
             authority: &*call.authority,
             arguments: &call.arguments,
-            date_order: call.settings.date_order(),
+            dates: if depth == 0 { call.settings.dates() } else { call.dates },
+            omits_stored_sql: false,
             search_path: &search_path,
             user_schema: call.settings.user_schema(&call.user.name),
             scenario: selected,
@@ -196,8 +198,9 @@ pub(crate) fn run_inside<'a>(
             access::check_read_only(command)?;
         }
         let guard = access::clear(call, command, &names).await.map_err(|error| resolved.blame(error))?;
-        let dates = if depth == 0 { date_style::dates(&resolver, statement, &resolved, &names)? } else { call.dates };
-        let with_dates = dates.refuses_casts.then(|| Box::new(Call { dates, ..call.clone() }));
+        let dates = date_style::dates(resolver, statement, (&resolved, &names), depth).await?;
+        let resolver = Resolver { dates, ..resolver };
+        let with_dates = (dates != call.dates).then(|| Box::new(Call { dates, ..call.clone() }));
         let call = with_dates.as_deref().unwrap_or(call);
         for name in &resolved.truncated {
             (call.notices)(language::notice_of_truncation(name));

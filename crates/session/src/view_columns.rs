@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cluster::Cluster;
 use exact::{Error, Result, Type, Value};
 use futures::FutureExt;
-use language::{Answer, Coordinate, Reading, Statement};
+use language::{Answer, Coordinate, Dates, Reading, Statement};
 use statement::{KeyRule, Role, User};
 use tables::{ADMINISTRATOR, Calls, Describe, Described, Entry, Kind, Transaction};
 
@@ -39,7 +39,8 @@ pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
                 user: &user,
                 authority: &user,
                 arguments: &[],
-                date_order: exact::DateOrder::MonthFirst,
+                dates: Dates::MonthFirst,
+                omits_stored_sql: false,
                 search_path: &[],
                 user_schema: None,
                 scenario: None,
@@ -115,7 +116,7 @@ async fn tables_read(resolver: Resolver<'_>, statement: &Statement) -> Result<Ve
 }
 
 /// It may read the inputs of a sweep around it, whose types are not known. These give each in turn another type, and then all.
-fn points_for(item: &str) -> Vec<Vec<Coordinate>> {
+pub(crate) fn points_for(item: &str) -> Vec<Vec<Coordinate>> {
     let is_name = |it: char| it.is_alphanumeric() || it == '_';
     let words = item.split('$').skip(1).filter_map(|rest| rest.split(|it| !is_name(it)).next());
     let inputs = BTreeSet::from_iter(words.filter(|word| !word.is_empty()).map(str::to_ascii_lowercase));

@@ -389,6 +389,11 @@ impl Settings {
         }
     }
 
+    /// How the dates in the session's own SQL are meant.
+    pub fn dates(&self) -> language::Dates {
+        if self.date_order() == DateOrder::DayFirst { language::Dates::DayFirst } else { language::Dates::MonthFirst }
+    }
+
     /// Whether writes are refused.
     pub fn is_read_only(&self) -> bool {
         self.parsed().is_read_only

@@ -4,7 +4,9 @@
 
 use dataflow::statistics;
 use exact::{Code, Error, Result};
-use language::{AlterCapture, CreateCapture, Mention, Name, Parameter, Rewritten, identifiers, quote_with_schema};
+use language::{
+    AlterCapture, CreateCapture, Dates, Mention, Name, Parameter, Rewritten, identifiers, quote_with_schema,
+};
 use provenance::Size;
 use statement::{Call, Scope};
 use tables::{Binding, Entry, Found, Kind, Origin, with_columns};
@@ -157,10 +159,16 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
             crate::scenarios::lines_needed(call, &alter.scenarios, (create, so_far.declaration), reads, &origin.tables)
                 .await?;
     }
-    let alter = &AlterCapture { lines: [&alter.lines[..], &needed].concat(), ..alter.clone() };
+    let sent = &alter.lines[..];
+    let alter = &AlterCapture { lines: [sent, &needed].concat(), ..alter.clone() };
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
     let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
     let tables = pinned_tables(call, old, origin, &create).await?;
+    if call.dates != Dates::MonthFirst {
+        // Only the new lines are the session's.
+        let added = CreateCapture::parse("CREATE CAPTURE c AS SELECT 1")?.allowing(sent)?;
+        bind(call, &tables, &added, &origin.captured_at).map_err(in_definition)?;
+    }
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(Capture::named(scope, &alter.name)?.1.parameters(), &altered.declaration.parameters)?;
     let made = Made { intent: Intent::Revise { old: old.entry.clone() }, at: origin.captured_at.clone(), definition };
@@ -230,7 +238,7 @@ pub(super) fn own_capture<'a>(call: &Call, scope: &'a Scope, name: &Name) -> Res
 }
 
 fn with_arguments(call: &Call, origin: &Origin) -> Call {
-    Call { arguments: origin.arguments.clone(), ..call.clone() }
+    Call { arguments: origin.arguments.clone(), dates: Dates::MonthFirst, ..call.clone() }
 }
 
 /// A position in the stored definition means nothing in the client's statement.

@@ -50,16 +50,7 @@ impl Binder<'_> {
             let operands = vec![self.present(Type::Date)?.into(), self.operand(since)?];
             return self.typing.apply(Function::Age, operands);
         }
-        let cast = match name {
-            "date" => Some(Type::Date),
-            "text" => Some(Type::Text),
-            "int2" => Some(Type::Int2),
-            "int4" => Some(Type::Int4),
-            "int8" => Some(Type::Int8),
-            "float8" => Some(Type::Float8),
-            _ => None,
-        };
-        if let Some(ty) = cast
+        if let Some(ty) = type_of_cast_named(name)
             && let [argument] = plain_arguments(name, call)?[..]
         {
             let operand = self.operand(argument)?;
@@ -241,4 +232,17 @@ pub(super) fn positional<'c>(name: &str, arguments: &'c [FunctionArg]) -> Result
 
 fn odd_call(name: &str) -> Error {
     Error::unsupported(format_args!("this way of calling {name}"))
+}
+
+/// For a cast that is written as a call, such as `date(x)`.
+pub(super) fn type_of_cast_named(name: &str) -> Option<Type> {
+    match name {
+        "date" => Some(Type::Date),
+        "text" => Some(Type::Text),
+        "int2" => Some(Type::Int2),
+        "int4" => Some(Type::Int4),
+        "int8" => Some(Type::Int8),
+        "float8" => Some(Type::Float8),
+        _ => None,
+    }
 }

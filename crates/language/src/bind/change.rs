@@ -5,25 +5,31 @@ use std::collections::BTreeMap;
 use exact::{Code, Error, Expr, Result, Type, Value, ZoneRules};
 use sqlparser::ast;
 
-use super::Binder;
 use super::expr::blame;
 use super::qualify::{WrittenCosts, in_order_of_cost};
 use super::scope::{Clause, Scope};
 use super::typing::Operand;
+use super::{Binder, Dates};
 use crate::syntax::{Inserted, Step, Verb};
 use crate::{BoundChange, Change, Declaration, Edit, Insert, Name, Scenario, Table, TableColumn, WhatIf};
 
 /// A value for a column, with its text. `DEFAULT` has none.
 pub(super) type Given<'e> = Option<(Operand, &'e ast::Expr)>;
 
-pub(crate) fn column_default(written: &ast::Expr, column: &TableColumn) -> Result<Value> {
-    Binder::new(&BTreeMap::new(), &[]).stored_constant(written, column, "DEFAULT")
+pub(crate) fn column_default(written: &ast::Expr, column: &TableColumn, dates: Dates) -> Result<Value> {
+    Binder::new(&BTreeMap::new(), &[]).with_dates(dates).stored_constant(written, column, "DEFAULT")
 }
 
 /// The value that `column` would store for an expression over one row of a table.
-pub(crate) fn assigned_from_row(written: &ast::Expr, column: &TableColumn, table: &Table) -> Result<Expr> {
+pub(crate) fn assigned_from_row(
+    written: &ast::Expr,
+    column: &TableColumn,
+    table: &Table,
+    dates: Dates,
+) -> Result<Expr> {
     let row = Scope::of_table(&table.name, table);
     Binder::new(&BTreeMap::new(), &[])
+        .with_dates(dates)
         .within(row, Clause::Plain("USING"), |binder| binder.stored_value(Some(written), column))
 }
 
@@ -40,8 +46,8 @@ pub(crate) fn partition_key(written: &ast::Expr, table: &Table) -> Result<Expr> 
 }
 
 /// A constant that stands on its own, with its type. A quoted literal and NULL have none yet.
-pub(crate) fn free_constant(written: &ast::Expr) -> Result<(Value, Option<Type>)> {
-    Binder::new(&BTreeMap::new(), &[]).within(Scope::default(), Clause::Plain("a range"), |binder| {
+pub(crate) fn free_constant(written: &ast::Expr, dates: Dates) -> Result<(Value, Option<Type>)> {
+    Binder::new(&BTreeMap::new(), &[]).with_dates(dates).within(Scope::default(), Clause::Plain("a range"), |binder| {
         let operand = binder.operand(written)?;
         let ty = operand.ty();
         let expr = binder.typing.typed(operand, Type::Text)?;

@@ -1,40 +1,141 @@
 //! How a statement's texts become dates.
 
-use exact::{DateOrder, Error, Expr, Result, Type};
+use std::ops::ControlFlow;
+
+use exact::{Code, DateOrder, Error, Expr, Result, Type};
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::call::type_of_cast_named;
+use super::membership::array_members;
+use super::types::declared;
+use crate::{Name, Step};
+
+const UNDER_DMY: &str = "under DateStyle DMY,";
 
 /// A plan knows no session, so a cast in it always reads the month first, and so does all SQL that is stored.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Dates {
-    /// Whether literals and arguments have the day first.
-    pub has_day_first: bool,
-    /// Whether a cast from text is refused, since its writer expects the day first.
-    pub refuses_casts: bool,
+/// All but the first of these are for a session that has the day first.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Dates {
+    #[default]
+    MonthFirst,
+    /// So are literals and arguments read. A cast of any other text is refused.
+    DayFirst,
+    /// A literal or an argument whose order matters is refused too.
+    Unambiguous,
+    /// The month is first, since only stored SQL can have such a date. But a sweep's input is the session's, wherever it is read.
+    AsStored,
 }
 
 fn is_dated(ty: Type) -> bool {
     matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz)
 }
 
+fn refusal_of_cast() -> Error {
+    Error::unsupported(format_args!("{UNDER_DMY} a cast that may read a date from text"))
+        .with_hint("Use to_date(text, 'DD/MM/YYYY') or to_timestamp, or RESET DateStyle for this statement.")
+}
+
 impl Dates {
-    pub fn refusal_of_cast() -> Error {
-        Error::unsupported("under DateStyle DMY, a cast that may read a date from text")
-            .with_hint("Use to_date(text, 'DD/MM/YYYY') or to_timestamp, or RESET DateStyle for this statement.")
+    /// Whether a statement has failed for what it would mean with the day first.
+    pub fn is_refusal(error: &Error) -> bool {
+        error.code == Code::UNSUPPORTED && error.message.contains(UNDER_DMY)
     }
 
-    pub(super) fn quoted(self, text: &str, ty: Type) -> Result<Expr> {
-        match self.has_day_first && is_dated(ty) {
-            true => Ok(Expr::Literal(DateOrder::DayFirst.read(text, ty)?, ty)),
-            false => Expr::quoted(text, ty),
+    /// Fails if the text is another value of this type when the day comes first.
+    pub fn check_unambiguous(text: &str, ty: Type) -> Result<()> {
+        if !is_dated(ty) || DateOrder::DayFirst.read(text, ty).ok() == DateOrder::MonthFirst.read(text, ty).ok() {
+            return Ok(());
         }
+        let what = format!("{UNDER_DMY} \"{text}\" in a definition, or in a statement that reads more than tables,");
+        Err(Error::unsupported(what).with_hint("Write a date as 2026-04-01, or RESET DateStyle for this statement."))
     }
 
-    pub(super) fn cast(self, value: Expr, ty: Type) -> Result<Expr> {
+    /// For a part of the statement that is known to be stored.
+    pub(super) fn in_stored_text(self) -> Dates {
+        if self == Dates::MonthFirst { self } else { Dates::AsStored }
+    }
+
+    pub(super) fn quoted(self, text: &str, ty: Type, is_input: impl Fn() -> bool) -> Result<Expr> {
+        match self {
+            _ if !is_dated(ty) => {}
+            Dates::DayFirst => return Ok(Expr::Literal(DateOrder::DayFirst.read(text, ty)?, ty)),
+            Dates::Unambiguous => Dates::check_unambiguous(text, ty)?,
+            Dates::AsStored if is_input() => Dates::check_unambiguous(text, ty)?,
+            Dates::AsStored | Dates::MonthFirst => {}
+        }
+        Expr::quoted(text, ty)
+    }
+
+    pub(super) fn cast(self, value: Expr, ty: Type, is_input: impl Fn(&str) -> bool) -> Result<Expr> {
         match &value {
-            _ if !self.refuses_casts || value.ty() != Type::Text || !is_dated(ty) => value.cast(ty),
+            _ if self == Dates::MonthFirst || value.ty() != Type::Text || !is_dated(ty) => value.cast(ty),
             Expr::Literal(text, _) => {
-                text.to_text(Type::Text).map_or(Ok(Expr::null(ty)), |text| self.quoted(&text, ty))
+                text.to_text(Type::Text).map_or(Ok(Expr::null(ty)), |text| self.quoted(&text, ty, || is_input(&text)))
             }
-            _ => Err(Dates::refusal_of_cast()),
+            _ if self == Dates::AsStored => value.cast(ty),
+            _ => Err(refusal_of_cast()),
         }
+    }
+}
+
+/// The text, and its members if it is an array.
+pub(super) fn with_members(text: String) -> impl Iterator<Item = String> {
+    array_members(&text).into_iter().flatten().flatten().chain([text])
+}
+
+impl Step {
+    /// Fails if [`Dates::Unambiguous`] would refuse it over columns of any types. A named scenario's statement is bound anew for each
+    /// capture, so it has none yet. Its questions and calls in `FROM` are left out.
+    pub fn check_unambiguous(&self) -> Result<()> {
+        // Parents come first, and note the strings that they take as texts.
+        let mut texts: Vec<*const ast::Expr> = vec![];
+        let string =
+            |part: &ast::Expr| if let ast::Expr::Value(it) = part { it.value.clone().into_string() } else { None };
+        let date =
+            |text: String| with_members(text).try_for_each(|it| Dates::check_unambiguous(&it, Type::Timestamptz));
+        let mut check = |part: &ast::Expr| {
+            match part {
+                ast::Expr::Value(_) if !texts.contains(&&raw const *part) => string(part).map_or(Ok(()), date)?,
+                ast::Expr::TypedString(typed) => typed.value.value.clone().into_string().map_or(Ok(()), date)?,
+                ast::Expr::BinaryOp { left, op: ast::BinaryOperator::StringConcat, right } => {
+                    texts.extend([&raw const **left, &raw const **right]);
+                }
+                ast::Expr::Cast { expr, data_type, .. } => match type_or_members(data_type) {
+                    Some(Type::Text) => texts.push(&raw const **expr),
+                    ty => check_cast(expr, ty)?,
+                },
+                ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+                    if let [FunctionArg::Unnamed(FunctionArgExpr::Expr(first)), rest @ ..] = &list.args[..] =>
+                {
+                    match (Name::of_relation(name).text.trim_start_matches("pg_catalog."), rest) {
+                        ("to_date" | "to_timestamp", [_]) => texts.push(first),
+                        (name, _) => check_cast(first, type_of_cast_named(name))?,
+                    }
+                }
+                _ => {}
+            }
+            Ok(())
+        };
+        let visit = |part: &ast::Expr| check(part).map_or_else(ControlFlow::Break, ControlFlow::Continue);
+        ast::visit_expressions(&self.verb, visit).break_value().map_or(Ok(()), Err)
+    }
+}
+
+fn type_or_members(written: &ast::DataType) -> Option<Type> {
+    use ast::ArrayElemTypeDef::SquareBracket;
+    match written {
+        ast::DataType::Array(SquareBracket(member, _)) => type_or_members(member),
+        _ => declared(written).ok().map(|(ty, _)| ty),
+    }
+}
+
+/// A literal is checked by itself.
+fn check_cast(operand: &ast::Expr, to: Option<Type>) -> Result<()> {
+    match operand {
+        ast::Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_)) => Ok(()),
+        ast::Expr::TypedString(_) => Ok(()),
+        ast::Expr::Array(array) => array.elem.iter().try_for_each(|member| check_cast(member, to)),
+        _ if to.is_some_and(is_dated) => Err(refusal_of_cast()),
+        _ => Ok(()),
     }
 }

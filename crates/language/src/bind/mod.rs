@@ -259,15 +259,17 @@ impl<'a> Binder<'a> {
         &self.typing.point
     }
 
-    /// Binds a part of a scenario's statement, with the inputs as that reads them.
+    /// Binds a part of a scenario's statement, with the inputs and the dates as that reads them.
     fn at_point_of<T>(&mut self, step: &crate::Step, bind: impl FnOnce(&mut Self) -> T) -> T {
-        if step.inputs.is_empty() {
-            return bind(self);
+        let dates = self.typing.dates;
+        if step.is_from_named_scenario() {
+            self.typing.dates = dates.in_stored_text();
         }
-        let around = std::mem::take(&mut self.typing.point);
-        self.move_to(step.point(&around));
+        let around = (!step.inputs.is_empty()).then(|| std::mem::take(&mut self.typing.point));
+        around.iter().for_each(|around| self.move_to(step.point(around)));
         let bound = bind(self);
-        self.typing.point = around;
+        around.into_iter().for_each(|around| self.typing.point = around);
+        self.typing.dates = dates;
         bound
     }
 

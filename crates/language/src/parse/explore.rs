@@ -132,7 +132,7 @@ impl Reader<'_> {
     }
 
     fn constant(&mut self) -> Result<(Value, Option<Type>)> {
-        crate::bind::free_constant(&self.expr()?)
+        crate::bind::free_constant(&self.expr()?, self.dates)
     }
 }
 

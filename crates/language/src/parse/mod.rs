@@ -5,7 +5,6 @@ mod call_sites;
 mod capture;
 mod copy;
 mod cursor;
-mod dates;
 mod definition;
 mod dialect;
 mod exclusion;
@@ -38,7 +37,6 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 pub(crate) use self::call_sites::call_sites;
 pub(crate) use self::capture::parameter_admitting;
-pub use self::dates::{casts_to_date, ordered_date_in_statement, ordered_date_in_string};
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
 pub use self::identifiers::{HasColumn, columns_written, identifiers};
@@ -49,11 +47,20 @@ use self::tokens::{Positions, is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
 use crate::syntax::{Form, Step, mentions_in, start};
-use crate::{Command, Condition, Mention, Name, Role, Select, Statement, WhatIf};
+use crate::{Command, Condition, Dates, Mention, Name, Role, Select, Statement, WhatIf};
 
 /// The statements of `text`, but for empty ones. Positions in errors, now and when binding, count from its start.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
     with_reader(text, |reader| std::iter::from_fn(|| reader.statement().transpose()).collect())
+}
+
+/// Fails if one of the constants that are computed as a statement is read, a column's default or a sweep's value, depends on the order of dates.
+pub fn check_constants_are_unambiguous(statement: &str) -> Result<()> {
+    let read = with_reader(statement, |reader| {
+        reader.dates = Dates::Unambiguous;
+        reader.command()
+    });
+    read.err().filter(Dates::is_refusal).map_or(Ok(()), |refusal| Err(Error { position: None, ..refusal }))
 }
 
 /// A capture's query, from its own text.
@@ -143,7 +150,14 @@ fn with_reader<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Re
 fn with_tokens<T>(text: &str, tokens: Vec<TokenWithSpan>, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
     let dialect = Ours::for_tokens(tokens.len());
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_PARSER_DEPTH).with_tokens_with_locations(tokens);
-    read(&mut Reader { text, positions: Positions::of(text), parser, mentions: None, calls: None })
+    read(&mut Reader {
+        text,
+        positions: Positions::of(text),
+        parser,
+        mentions: None,
+        calls: None,
+        dates: Dates::MonthFirst,
+    })
 }
 
 struct Reader<'a> {
@@ -153,6 +167,8 @@ struct Reader<'a> {
     /// Those so far, if they are wanted.
     mentions: Option<Vec<Mention>>,
     calls: Option<call_sites::Calls>,
+    /// For the constants that are computed as they are read.
+    dates: Dates,
 }
 
 impl<'a> Reader<'a> {

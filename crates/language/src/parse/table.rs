@@ -123,7 +123,7 @@ impl Reader<'_> {
             if self.words(&["not", "null"]) {
                 not_null = true;
             } else if self.word("default") {
-                column.set_default(Some(&crate::Written(self.literal()?.into())))?;
+                column.set_default(Some(&crate::Written(self.literal()?.into())), self.dates)?;
             } else if !self.word("null") && !self.constraint(Some(&name), constraints)? {
                 return table.add_column(TableColumn { not_null, ..column });
             }

@@ -85,6 +85,55 @@ fn with_the_day_first_no_text_of_the_session_is_read_otherwise() {
 }
 
 #[test]
+fn with_the_day_first_the_types_decide_what_is_a_date() {
+    let mut node = Loading::start("day date, written text");
+    node.run("INSERT INTO t VALUES ('2026-01-04', '01/04/2026')");
+    node.run("CREATE VIEW old AS SELECT written, date '01/04/2026' AS fixed, written::date AS computed FROM t");
+    node.run("CREATE CAPTURE n AS SELECT count(*) FROM t WHERE day <= '01/04/2026' ALLOW (ALL)");
+    node.run("CREATE VIEW asked AS SELECT * FROM what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$)");
+    node.run("CREATE SCENARIO s AS (DELETE FROM t WHERE day = $d); SET DateStyle = DMY");
+    for (sql, rows) in [
+        (
+            "SELECT '1.2.3', computed::timestamp::date, fixed AS date FROM old WHERE written = '01/04/2026'",
+            "1.2.3|2026-01-04|2026-01-04",
+        ),
+        ("TABLE asked", "0"),
+        ("SELECT * FROM (WHAT IF (DELETE FROM t WHERE day IN (SELECT computed FROM old)) TABLE n) q", "0"),
+        ("WHAT IF (SCENARIO s) SWEEP $d IN ('2026-01-04') SELECT count FROM n", "2026-01-04|0"),
+        ("CREATE VIEW newer AS SELECT fixed::timestamp FROM old; TABLE newer", "2026-01-04 00:00:00"),
+        ("CREATE CAPTURE c AS SELECT max(computed) FROM old; REFRESH CAPTURE c; TABLE c", "2026-01-04"),
+        ("ALTER CAPTURE n ALLOW (DELETE FROM t WHERE day > '2026-01-01'); PURGE TABLE t; TABLE n", "1"),
+        ("CREATE SCENARIO u AS (DELETE FROM t WHERE day = to_date('04/01/2026', 'DD/MM/YYYY')); TABLE u.n", "0"),
+        ("SELECT '1.2.3' FROM pg_database LIMIT 1", "1.2.3"),
+    ] {
+        assert_eq!(node.run(sql), rows, "{sql}");
+    }
+    for sql in [
+        "SELECT CAST(written || ' ' || interval '8 hours' AS timestamp) FROM old",
+        r"SELECT * FROM old WHERE fixed = ANY ('{01\,04\,2026}')",
+        "SELECT to_date('01/04/2026' AT TIME ZONE ('UTC') || '', 'YYYY-MM-DD') FROM old",
+        "SELECT * FROM old, what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$)",
+        "SELECT * FROM old, sources('c', 't', $$max = '01/04/2026'$$)",
+        "SELECT * FROM old, (SWEEP $d IN (date '01/04/2026') SELECT count FROM n) q",
+        "WHAT IF (SCENARIO s) SWEEP $d IN ('2026-01-01', '01/04/2026') SELECT count FROM n",
+        "SWEEP $d IN ('2026-01-01', '01/04/2026') SELECT count(*) FROM old, n WHERE fixed = $d",
+        "CREATE VIEW v AS SELECT fixed < '01/04/2026' FROM old",
+        "CREATE CAPTURE d AS SELECT max(fixed) FROM old ALLOW (DELETE FROM t WHERE day > '01/04/2026')",
+        "ALTER CAPTURE n ALLOW (DELETE FROM t WHERE day > '01/04/2026')",
+        "ALTER TABLE t ALTER day SET DEFAULT '01/04/2026'",
+        "ALTER TABLE t ADD later date DEFAULT CAST('01/04/' || '2026 ' || interval '1 hour' AS date)",
+        "CREATE SCENARIO v AS (UPDATE t SET day = CAST(written || ' ' || interval '8 hours' AS timestamp))",
+        "CREATE SCENARIO v AS (DELETE FROM t WHERE day = ANY (ARRAY[written]::date[]))",
+        "CREATE SCENARIO v AS (DELETE FROM t USING (WHAT IF (DELETE FROM t WHERE day = '01/04/2026') TABLE n) q)",
+        "SELECT ('01/04/' || '2026')::date FROM pg_database",
+        "SELECT current_date = ANY ('{01/04/2026}') FROM pg_database",
+    ] {
+        let outcome = node.run(sql);
+        assert!(outcome.contains("0A000") && outcome.contains("DateStyle DMY"), "{sql}: {outcome}");
+    }
+}
+
+#[test]
 fn a_capture_and_a_scenario_keep_their_meaning() {
     let mut node = Loading::start("day date");
     node.run("INSERT INTO t VALUES ('2026-01-01'), ('2026-01-03'), ('2026-02-15')");
