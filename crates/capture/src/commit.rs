@@ -33,7 +33,7 @@ pub(crate) enum Intent {
     /// To give it content that owes nothing to what it has. `annotations` are for an entry that starts afresh.
     /// It was prepared to take the place of the `old` entry.
     Create { or_replace: bool, annotations: Annotations, from: Making, old: Option<Arc<Entry>> },
-    /// To make the `old` capture again, from the tables of today. `views` are those that its names now mean, if it goes by them.
+    /// To make the `old` capture again, from the tables of today. `views` are those that its names now mean, if it goes by them or has just those.
     Refresh { old: Arc<Entry>, occasion: Occasion, views: Option<ViewsRead> },
     /// To give the `old` capture more classes, or the `old` scenario's names their meanings of today.
     Revise { old: Arc<Entry> },
@@ -93,6 +93,13 @@ impl Intent {
             Intent::Refresh { views, .. } => upkeep.after_making(views.as_ref()),
             Intent::Revise { .. } => upkeep.clone(),
         };
+        match self {
+            Intent::Create { from: Making::Query { views }, .. } | Intent::Refresh { views: Some(views), .. } => {
+                ours.views.clone_from(views)
+            }
+            Intent::Refresh { .. } | Intent::Revise { .. } => ours.views = theirs.map_or(vec![], |it| it.views.clone()),
+            Intent::Create { .. } => {}
+        }
         // Stored scenarios go along with the capture that is in fact replaced.
         if let Intent::Create { from: Making::Query { .. }, old, .. } = self
             && !old.as_deref().zip(current).is_some_and(|(old, current)| current.has_content_of(old))

@@ -176,6 +176,11 @@ impl AsStored {
             .with_hint(remedy + keys)
     }
 
+    /// Whether the error is one that a column gives if it is bound with another type than it had.
+    pub fn may_come_from_a_type(error: &Error) -> bool {
+        [Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH, Code::UNSUPPORTED].contains(&error.code)
+    }
+
     /// Whether the binder has found that a plan depends on such a column.
     pub fn is_lost(error: &Error) -> bool {
         error.message.ends_with(LOST)

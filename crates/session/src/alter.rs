@@ -208,8 +208,7 @@ async fn drop_broken_views(call: &Call, resolver: Resolver<'_>, new: &Entry) -> 
     let (before, after) = (call.transaction.frozen().await?, call.transaction.frozen().await?);
     after.put(new.clone(), vec![]);
     // A lost column is bound without its type. Inside a question only words tell, and those prove nothing.
-    let is_proof =
-        |error: &Error| AsStored::is_lost(error) || [Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH].contains(&error.code);
+    let is_proof = |error: &Error| AsStored::is_lost(error) || AsStored::may_come_from_a_type(error);
     let mut names = vec![];
     for view in call.transaction.views_over(new.id).await? {
         let name = &view.table.name;

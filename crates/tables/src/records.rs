@@ -73,6 +73,9 @@ pub struct Origin {
     pub doubt: Option<String>,
     #[serde(default)]
     pub upkeep: Upkeep,
+    /// Those that `over_tables` was written from. An earlier format did not record them.
+    #[serde(default)]
+    pub views: Vec<(String, Vec<Id>)>,
 }
 
 impl Origin {

@@ -12,6 +12,7 @@ use statement::{Call, Scope};
 use tables::{Binding, Entry, Found, Kind, Origin, with_columns};
 
 use super::artefacts::subject;
+use super::schedule::{has_its_views, views_read};
 use super::{Made, Previous, bind, make, now, prepare};
 use crate::commit::Intent;
 use crate::stored::Capture;
@@ -44,9 +45,9 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
         }
         .map_err(in_definition)?;
         let definition = origin.definition.clone();
-        let views = match occasion {
-            Occasion::Asked => Some(super::schedule::views_read(&call.transaction, &definition).await?),
-            Occasion::Purge | Occasion::Schedule => None,
+        let views = match occasion == Occasion::Asked || has_its_views(&call.transaction, origin).await? {
+            true => Some(views_read(&call.transaction, &definition).await?),
+            false => None,
         };
         let intent = Intent::Refresh { old: old.entry.clone(), occasion, views };
         let made = Made { intent, at: now(call), definition };
@@ -126,13 +127,7 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
     for pinned in &origin.tables {
         if tables.stored[&pinned.name].entry.version().is_some_and(|now| now.restructured_in > pinned.number)
             && reads(&origin.over_tables, &pinned.name)? > reads(&origin.definition, &pinned.name)?
-            && call.transaction.write_out_views(&origin.definition).await?.text != origin.over_tables
-            && call
-                .transaction
-                .write_out_views_over(&origin.definition, &origin.tables)
-                .await
-                .ok()
-                .is_none_or(|it| it.text != origin.over_tables)
+            && !has_its_views(&call.transaction, origin).await?
         {
             let message = format!(
                 "\"{}\" has been restructured under other views, which only REFRESH CAPTURE may follow",

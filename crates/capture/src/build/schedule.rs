@@ -25,7 +25,7 @@ pub async fn schedule(call: &Call, scope: &Scope, name: &Name, period: Option<In
 pub(super) async fn views_read(transaction: &Transaction, definition: &str) -> Result<ViewsRead> {
     let (mut pending, mut seen, mut views) = (vec![], BTreeSet::new(), vec![]);
     for name in CreateCapture::parse(definition)?.relations() {
-        pending.extend(transaction.find(&name).await?);
+        pending.extend(transaction.find_readable(&name).await?);
     }
     while let Some(Found { entry, .. }) = pending.pop() {
         let Some(view) = entry.view().filter(|_| seen.insert(entry.id)) else { continue };
@@ -38,6 +38,28 @@ pub(super) async fn views_read(transaction: &Transaction, definition: &str) -> R
         views.push((format!("{columns:?} {}", view.query), ids));
     }
     Ok(views)
+}
+
+/// Whether the views that a capture's definition names are still those that it was made over.
+pub(super) async fn has_its_views(transaction: &Transaction, origin: &Origin) -> Result<bool> {
+    if origin.definition == origin.over_tables {
+        return Ok(true);
+    }
+    let recorded = if let Upkeep::Every { views, .. } = &origin.upkeep { views } else { &origin.views };
+    if !recorded.is_empty() && *recorded == views_read(transaction, &origin.definition).await? {
+        return Ok(true);
+    }
+    // Others do as well if they come to the same text, over the columns of today or over those that are pinned.
+    for pinned in [&[][..], &origin.tables] {
+        if transaction
+            .write_out_views_over(&origin.definition, pinned)
+            .await
+            .is_ok_and(|it| it.text == origin.over_tables)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Records why a capture cannot be refreshed unattended.
@@ -88,10 +110,7 @@ pub async fn check_names_mean_the_same(transaction: &Transaction, origin: &Origi
             }
         }
     }
-    let has_its_views = origin.definition == origin.over_tables
-        || matches!(&origin.upkeep, Upkeep::Every { views, .. } if *views == views_read(transaction, &origin.definition).await?)
-        || transaction.write_out_views(&origin.definition).await?.text == origin.over_tables;
-    if !has_its_views {
+    if !has_its_views(transaction, origin).await? {
         return changed("a view that it reads has changed".into());
     }
     Ok(())

@@ -64,7 +64,9 @@ impl Binder<'_> {
             let columns = binder.computed(&mut plan, vec![value])?;
             binder.finish_plan(plan.keep(columns))
         };
-        self.at_point_of(step, bind).map(|plan| Some((place, plan))).map_err(|error| step.blame(error))
+        self.at_point_of(step, |binder| binder.with_recipes_if_they_fit(bind))
+            .map(|plan| Some((place, plan)))
+            .map_err(|error| step.blame(error))
     }
 
     /// The rows that pass `WHERE`, joined to the tables of `FROM` or `USING`, and the names that they bring.

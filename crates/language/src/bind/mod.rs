@@ -276,7 +276,7 @@ impl<'a> Binder<'a> {
     /// The plan and the fields of a `SELECT`.
     pub fn query(&mut self, select: &Select) -> Result<Query> {
         self.with_stable_values_held_if_needed(|binder| {
-            binder.with_recipes_if_they_fit(|binder| binder.with_fitting_stand_ins(|it| it.whole_query(select)))
+            binder.with_recipes_if_they_fit(|binder| binder.whole_query(select))
         })
     }
 
@@ -291,6 +291,7 @@ impl<'a> Binder<'a> {
 
     /// Binds a whole plan. Recipes only spare some rows an error, so one that they make too large is bound again without.
     fn with_recipes_if_they_fit<T>(&mut self, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+        let bind = |binder: &mut Self| binder.with_fitting_stand_ins(&bind);
         let (typing, first_switch) = (self.typing.clone(), self.subqueries.first_switch);
         match bind(self) {
             Err(error) if error.code == crate::limits::TOO_COMPLEX && self.builder.has_followed_a_recipe => {

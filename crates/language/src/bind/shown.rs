@@ -4,7 +4,7 @@
 //! A column that the version cannot give is an error only if the finished plan depends on it.
 
 use algebra::{JoinKind, Plan, Source};
-use exact::{Code, Column, Error, Expr, Result, Type};
+use exact::{Column, Error, Expr, Result, Type};
 
 use super::Binder;
 use super::scope::Columns;
@@ -115,12 +115,9 @@ impl Binder<'_> {
 
     /// Binds a whole plan. An error of types may come from a lost column's stand-in, so others are tried.
     pub(super) fn with_fitting_stand_ins<T>(&mut self, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
-        let is_about_types = |bound: &Result<T>| {
-            bound.as_ref().is_err_and(|error| [Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH].contains(&error.code))
-        };
         let (typing, first_switch) = (self.typing.clone(), self.subqueries.first_switch);
         let first = bind(self);
-        if !self.lost.is_untyped || !is_about_types(&first) {
+        if !self.lost.is_untyped || !first.as_ref().is_err_and(AsStored::may_come_from_a_type) {
             return first;
         }
         for ty in [Type::Int4, Type::Date, Type::Timestamp, Type::Bool, Type::Interval, Type::Uuid] {
