@@ -230,6 +230,8 @@ impl Exploration {
 pub struct UserChange {
     pub action: UserAction,
     pub name: Name,
+    /// The further names of a `DROP`.
+    pub others: Vec<Name>,
     pub password: Option<String>,
     pub is_administrator: Option<bool>,
     /// `LOGIN` or `NOLOGIN`

@@ -278,7 +278,8 @@ fn loggable(statement: &Statement) -> String {
                 _ => "",
             };
             let groups = String::from_iter(change.in_roles.iter().map(|group| format!(" IN ROLE {}", group.text)));
-            format!("{} {}{role}{login}{password}{groups}{quota}", users::tag(change.action), change.name.text)
+            let others = String::from_iter(change.others.iter().map(|name| format!(", {}", name.text)));
+            format!("{} {}{others}{role}{login}{password}{groups}{quota}", users::tag(change.action), change.name.text)
         }
         Command::CopyFrom(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             format!("COPY {} FROM (withheld)", copy.table.text)

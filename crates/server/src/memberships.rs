@@ -48,11 +48,11 @@ pub async fn change(cluster: &Cluster, by: &Actor, change: &MembershipChange) ->
             }
             account.member_of.retain(|membership| !stored.has_dropped(&membership.role));
             memberships.iter().for_each(|membership| apply(&mut account.member_of, membership, change.is_revoke));
-            changed.insert(name.text.clone(), account);
+            changed.insert(name.text.clone(), Some(account));
         }
         memberships.iter().try_for_each(|membership| permit(by, &membership.role))?;
         // They are written as they are, so that of two grants which would make a cycle, one is decided again.
-        changed.extend(above.into_iter().map(|(name, (_, account))| (name, account)));
+        changed.extend(above.into_iter().map(|(name, (_, account))| (name, Some(account))));
         Ok(changed)
     };
     by.update_all(cluster, decide).await

@@ -7,7 +7,7 @@ use cluster::{Cluster, Decision, Names};
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use language::{PUBLIC, UserAction, UserChange};
+use language::{Name, PUBLIC, UserAction, UserChange};
 use pg_catalog::ListedRole;
 use serde::{Deserialize, Serialize};
 pub use session::ADMINISTRATOR;
@@ -233,11 +233,11 @@ impl Actor {
         cluster.update_value(&key, own_key.as_deref(), decide).await.map_err(from_cluster)
     }
 
-    /// The same for several accounts, all or none. `decide` gives them by name.
+    /// The same for several accounts, all or none. `decide` gives them by name, and nothing for one that is dropped.
     pub async fn update_all(
         &self,
         cluster: &Cluster,
-        decide: impl Fn(&Stored, &Standing) -> Result<BTreeMap<String, Account>> + Send + Sync,
+        decide: impl Fn(&Stored, &Standing) -> Result<BTreeMap<String, Option<Account>>> + Send + Sync,
     ) -> Result<()> {
         let decide = |now: &Names| {
             let stored =
@@ -246,15 +246,20 @@ impl Actor {
             let mut decision =
                 Decision { relied_on: Vec::from_iter(key_of(&self.signed_in.name)), ..Decision::default() };
             for (name, account) in decide(&stored, &by)? {
-                decision.values.insert(format!("{KEY_PREFIX}{name}"), account.encoded()?);
+                let key = format!("{KEY_PREFIX}{name}");
+                match account {
+                    Some(account) => _ = decision.values.insert(key, account.encoded()?),
+                    None => decision.removed_values.push(key),
+                }
             }
             Result::<_>::Ok(decision)
         };
         // What is refused, or changes nothing, needs no more voters than a read.
         let now = cluster.fresh_names(|_| false).await.map_err(from_cluster)?;
-        let (values, pending) = (decide(&now)?.values, cluster.pending().await.map_err(from_cluster)?.values);
-        let is_unchanged = |(key, old): &(&str, &Bytes)| values.get(*key) == Some(old) && !pending.contains(*key);
-        if now.values().filter(is_unchanged).count() == values.len() {
+        let Decision { values, removed_values, .. } = decide(&now)?;
+        let (old, pending) = (BTreeMap::from_iter(now.values()), cluster.pending().await.map_err(from_cluster)?.values);
+        let is_unchanged = |key: &String| values.get(key) == old.get(key.as_str()).copied() && !pending.contains(key);
+        if values.keys().chain(&removed_values).all(is_unchanged) {
             return Ok(());
         }
         drop(now);
@@ -266,6 +271,23 @@ impl Actor {
 
 /// Carries out `CREATE USER`, `ALTER USER` or `DROP USER`.
 pub async fn change(cluster: &Cluster, by: &Actor, change: &UserChange) -> Result<()> {
+    if !change.others.is_empty() {
+        let drop_all = |stored: &Stored, by: &Standing| {
+            let drop = |name: &Name| {
+                let own = UserChange {
+                    name: name.clone(),
+                    others: vec![],
+                    password: None,
+                    in_roles: vec![],
+                    quota: None,
+                    ..*change
+                };
+                Ok((name.text.clone(), decide(stored.0.get(name.text.as_str()).copied(), by, &own, &[])?))
+            };
+            [&change.name].into_iter().chain(&change.others).map(drop).collect()
+        };
+        return by.update_all(cluster, drop_all).await;
+    }
     let member_of = memberships::of_roles(cluster, &change.in_roles, false).await?;
     by.update(cluster, &change.name.text, |stored, by| decide(stored, by, change, &member_of)).await
 }

@@ -45,6 +45,8 @@ pub struct Decision {
     pub changes: BTreeMap<String, Change>,
     /// Small values that are set with them, by key.
     pub values: BTreeMap<String, Bytes>,
+    /// The keys of those that are removed.
+    pub removed_values: Vec<String>,
     /// What was staged in the course of deciding.
     pub staged: Vec<Staged>,
     /// Whether it depends on all other names too, and on there being no more. No other commit can then overlap this one.

@@ -206,11 +206,13 @@ impl Write {
             let (view, names) = committer.manifests.fresh_names(|_| true).await?;
             let decision = decide(names.clone()).await?;
             let staged: BTreeSet<_> = staged.iter().chain(&decision.staged).map(Staged::segment).collect();
-            let is_empty = decision.changes.is_empty() && decision.values.is_empty();
+            let is_empty =
+                decision.changes.is_empty() && decision.values.is_empty() && decision.removed_values.is_empty();
             if is_empty || staged.iter().any(|segment| segment.write() != self.id) {
                 return Err(Error::Invalid("a commit changes something, and takes only what was staged for it".into()));
             }
-            let values = Vec::from_iter(decision.values.keys().map(|key| format!("{}{key}", record::VALUES)));
+            let values = decision.values.keys().chain(&decision.removed_values);
+            let values = Vec::from_iter(values.map(|key| format!("{}{key}", record::VALUES)));
             let keys = decision.changes.keys().map(|name| record::name_key(name)).chain(values.clone()).collect();
             let changed = decision.changes.iter().filter(|(_, change)| !matches!(change, Change::Keep));
             self.declare(changed.map(|(name, _)| record::name_key(name)).chain(values.clone()).collect()).await?;
@@ -220,11 +222,16 @@ impl Write {
             for key in decision.relied_on.iter().map(|key| format!("{}{key}", record::VALUES)) {
                 transaction = transaction.expect(&key, view.state.bindings.get(&key).map_or(0, |value| value.stamp));
             }
-            for (key, value) in values.iter().zip(decision.values.into_values()) {
-                check_size(key, &value)?;
+            for key in BTreeSet::from_iter(values[decision.values.len()..].iter().map(|key| record::removal_key(key))) {
+                transaction = transaction.set(&key, Some(Bytes::new()));
+            }
+            let mut new_values = decision.values.into_values();
+            for key in &values {
+                let value = new_values.next();
+                check_size(key, value.as_deref().unwrap_or_default())?;
                 let old = view.state.bindings.get(key);
                 transaction = transaction.expect(key, old.map_or(0, |old| old.stamp));
-                transaction = transaction.bind(key, old.map(|old| &old.value), Some(value));
+                transaction = transaction.bind(key, old.map(|old| &old.value), value);
             }
             let mut swap = Swap {
                 committer,

@@ -1,6 +1,7 @@
 //! `CREATE USER`, `ALTER USER` and `DROP USER`. As in PostgreSQL, a user is a role that may sign in.
 
 use exact::Result;
+use sqlparser::tokenizer::Token;
 
 use super::Reader;
 use super::tokens::is_word;
@@ -28,6 +29,7 @@ impl Reader<'_> {
         let mut change = UserChange {
             action,
             name: self.name()?,
+            others: vec![],
             password: None,
             is_administrator: None,
             can_sign_in: (action == UserAction::Create).then_some(!is_role),
@@ -41,7 +43,11 @@ impl Reader<'_> {
                 return Err(self.unexpected("a setting"));
             };
             change.quota = Some((name, value));
-        } else if !matches!(action, UserAction::Drop { .. }) {
+        } else if let UserAction::Drop { .. } = action {
+            if self.take(Token::Comma) {
+                change.others = self.list(Self::name)?;
+            }
+        } else {
             self.word("with");
             while !self.at_end() {
                 self.user_option(&mut change)?;

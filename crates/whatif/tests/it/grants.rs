@@ -165,6 +165,24 @@ fn a_privilege_function_tells_a_name_from_an_id_by_its_type() {
 }
 
 #[test]
+fn several_roles_are_dropped_together_or_not_at_all() {
+    let mut both = Both::start();
+    let left =
+        "SELECT string_agg(rolname, ' ' ORDER BY rolname) FROM pg_roles WHERE rolname IN ('ann', 'bob', 'cy', 'staff')";
+    for (role, sql) in [
+        ("none", "DROP ROLE ann, nobody"),
+        ("cy", "DROP ROLE ann, bob"),
+        ("none", "DROP ROLE IF EXISTS nobody, no_one"),
+        ("none", "DROP ROLE ann, staff"),
+        ("none", "DROP USER IF EXISTS nobody, bob, bob"),
+    ] {
+        let [ours, theirs] = both.run_as(role, sql);
+        let [our_roles, their_roles] = both.connections.each_mut().map(|it| value(it, left));
+        assert_eq!((ours, our_roles), (theirs, their_roles), "{sql}");
+    }
+}
+
+#[test]
 fn a_grant_passes_on_what_its_sender_may() {
     let mut both = Both::start();
     both.execute("CREATE TABLE t (a integer); CREATE TABLE seen (a integer); CREATE TABLE unseen (a integer)");
