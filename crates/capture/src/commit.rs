@@ -95,9 +95,11 @@ impl Intent {
         };
         match self {
             Intent::Create { from: Making::Query { views }, .. } | Intent::Refresh { views: Some(views), .. } => {
-                ours.views.clone_from(views)
+                ours.views = views[..].into()
             }
-            Intent::Refresh { .. } | Intent::Revise { .. } => ours.views = theirs.map_or(vec![], |it| it.views.clone()),
+            Intent::Refresh { .. } | Intent::Revise { .. } => {
+                ours.views = theirs.map(|it| it.views.clone()).unwrap_or_default()
+            }
             Intent::Create { .. } => {}
         }
         // Stored scenarios go along with the capture that is in fact replaced.

@@ -28,7 +28,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
                 tables,
                 superseded,
                 upkeep: Default::default(),
-                views: vec![],
+                views: Default::default(),
             };
             v2::reviewed(origin, capture(*encoded)?, &table.name)
         }

@@ -75,7 +75,7 @@ pub struct Origin {
     pub upkeep: Upkeep,
     /// Those that `over_tables` was written from. An earlier format did not record them.
     #[serde(default)]
-    pub views: Vec<(String, Vec<Id>)>,
+    pub views: Arc<[(String, Vec<Id>)]>,
 }
 
 impl Origin {

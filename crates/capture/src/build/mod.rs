@@ -163,7 +163,7 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
         refreshed: None,
         doubt: None,
         upkeep: Upkeep::default(),
-        views: vec![],
+        views: Default::default(),
     };
     Ok(Bound { call, scope, create, definition, zones, intent: made.intent, origin, previous: None })
 }

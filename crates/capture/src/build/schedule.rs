@@ -45,7 +45,7 @@ pub(super) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
     if origin.definition == origin.over_tables {
         return Ok(true);
     }
-    let recorded = if let Upkeep::Every { views, .. } = &origin.upkeep { views } else { &origin.views };
+    let recorded = if let Upkeep::Every { views, .. } = &origin.upkeep { &views[..] } else { &origin.views };
     if !recorded.is_empty() && *recorded == views_read(transaction, &origin.definition).await? {
         return Ok(true);
     }

@@ -53,7 +53,7 @@ impl<'a> Lineage<'a> {
             }
             Plan::Window { window, .. } => {
                 for (column, call) in &window.calls {
-                    call.exprs().into_iter().for_each(|value| self.derive(*column, value));
+                    call.exprs().for_each(|value| self.derive(*column, value));
                     self.measures.extend((call.function == WindowFunction::Fold(Fold::Sum)).then_some(*column));
                     let row = window.calls[0].0;
                     self.origins.insert(*column, self.of([*column]).into_iter().map(|it| (it, row)).collect());
