@@ -24,7 +24,7 @@ Views, scenarios and captures are stored as SQL, and a cast in a plan runs on no
 | Refuse such dates everywhere | Breaks stored views and captures. |
 | Give the binder the order | Views are written out as text before it runs, so they would change their meaning. Scenarios and defaults never reach it. |
 | Store an order with every text | Right in all cases, but a change of format for a spelling that has a plain alternative. |
-| **The binder gets the order where all the text is the statement's own; other statements are refused by their tokens** | Chosen. It also refuses some strings that are no dates, such as `'1.2.3'` beside a view, but only under `DMY`. |
+| **The binder gets the order where all the text is the statement's own; other statements are refused by their tokens** | Chosen. The tokens have since [given way to the binder](where-a-text-becomes-a-date.md). |
 
 With no order set, `04/13/2026` still loads: it has one meaning, and it loaded before.
 

@@ -1,6 +1,6 @@
 # Under `DateStyle DMY`, a cast of a text that ends in an interval has the month first
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes to views, questions and dates
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes to views, questions and dates
 
 **Cause.** `casts_to_date` goes by tokens, and its exemption for `interval` also applies after `||`.
 
-**Fix.** None was tried. The binder should decide.
+**Fix.** [The binder decides](../where-a-text-becomes-a-date.md), and the search of tokens is gone. That also mends `'{01\,04\,2026}'` and a string before `AT TIME ZONE` inside `to_date`. Dates that were stored cannot be told from right ones.
 
-**Test.** `bugs/open/wrong/day_first_cast_that_ends_in_an_interval_has_the_month_first.py`.
+**Test.** `load_dates::with_the_day_first_the_types_decide_what_is_a_date`.
 
-**Cost.** None.
+**Cost.** Under `DMY`, a statement that reads more than tables is bound once more, and twice if its stored SQL makes a date of a text.

@@ -1,6 +1,6 @@
 # A role named `"10"` takes the administrator's place in `has_table_privilege`
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes to views, questions and dates
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes to views, questions and dates
 
 **Cause.** `role_id` gets ids as texts, and tries the name first.
 
-**Fix.** None was tried.
+**Fix.** The argument's type decides, as in PostgreSQL: a string is a name just as it is written, and a number is an id. `has_schema_privilege` had the same fault with a schema named `"2200"`.
 
-**Test.** `bugs/open/wrong/role_named_10_takes_the_administrators_place_in_the_catalog.py`.
+**Test.** `grants::a_privilege_function_tells_a_name_from_an_id_by_its_type`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A second change of a table's columns stops the `PURGE` of a capture over its view
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes to views, questions and dates
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) of the fixes to views, questions and dates
 
 **Cause.** By reading, the first purge pins the table anew, but keeps the old `over_tables`, to which `check_views_still_fit` holds the views.
 
-**Fix.** None was tried.
+**Fix.** Every capture records its views' queries and the ids that those use (`Origin::views`), as one with a schedule did. A purge and a schedule now ask the same function, `has_its_views`.
+An older capture gets the record at its next refresh or purge, if its text still shows that the views are the same.
 
-**Test.** `bugs/open/refused/second_change_of_columns_stops_a_purge_over_a_view.py`.
+**Test.** `golden/drop_column_cascades.slt`.
 
-**Cost.** None.
+**Cost.** A capture's entry has its views' texts once more.

@@ -14,6 +14,7 @@ Found by: a developer
 | `SELECT n FROM (SELECT n, (SELECT 1 / 0) FROM v) q` | `22012`, where PostgreSQL answers. | An unread column's [constant is dropped](unneeded_aggregate_fails_on_a_constant.md) only if it is the column's own, and not its subquery's. |
 | `SELECT 'a'::varchar COLLATE "C"` | The column is `?column?`, and `varchar` in PostgreSQL. Seed 103158 of `descriptions.rs` meets it. | `COLLATE` hides a cast's name. Stored views would need a migration. |
 | Narrowing a column whose default is then too long | `22001` at once. PostgreSQL fails only an insert that uses the default. | A default is stored as a value of its column's type. Drop or change it first. |
+| `SELECT E'\xc3\xa9'` | `42601`, where PostgreSQL gives `é`. | `sqlparser`'s tokenizer refuses an escaped byte over 127. `E'\u00e9'` is read. |
 | `pg_get_viewdef` | Gives the text as it was written, with the old name of a renamed column. | PostgreSQL prints it from a tree. |
 | `CREATE TABLE` under `search_path = pg_catalog, public` | Made in `public`, though `current_schema()` is `pg_catalog`. PostgreSQL gives `42501`. | The path leaves out the schemas in which nothing can be made. |
 

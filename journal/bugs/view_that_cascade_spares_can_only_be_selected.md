@@ -1,6 +1,6 @@
 # A view that `DROP COLUMN … CASCADE` spares may not be readable by a write or a scenario
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes to views, questions and dates
 
@@ -8,8 +8,9 @@ Found by: a tester (a model) of the fixes to views, questions and dates
 
 **Cause.** Only a query goes through `with_fitting_stand_ins`.
 
-**Fix.** None was tried.
+**Fix.** Every whole plan goes through it: a change, a `MERGE` and a `SET` too.
+A lost column that is bound as a text can also give `0A000`, in `RANGE 1 PRECEDING` or `substring(g FROM x FOR 2)`. That made `DROP COLUMN … CASCADE` fail, and now counts as an error of types.
 
-**Test.** `bugs/open/refused/view_that_cascade_spares_can_only_be_selected.py`.
+**Test.** `golden/drop_column_cascades.slt`.
 
 **Cost.** None.

@@ -12,6 +12,7 @@ STATEMENTS = [
     "SELECT EXISTS (SELECT avg(1 / (current_date - current_date)) FROM v)",
     "SELECT EXISTS (SELECT EXISTS (SELECT sum(1 / 0) FROM v))",
     "SELECT n FROM (SELECT n, (SELECT 1 / 0) FROM v) q",
+    r"SELECT E'\xc3\xa9'",
     "ALTER TABLE t ALTER note TYPE varchar(1)",
     "SELECT pg_get_viewdef(oid, true) FROM pg_class WHERE relname = 'v'",  # psql's \d+
     "SET search_path = pg_catalog, public; CREATE TABLE u (n integer)",

@@ -141,6 +141,14 @@ impl Query<'_> {
             }
             has_picked |= !steering(operator).is_disjoint(&reached);
             met.extend(steering(operator));
+            // A grouping set without rows gets its one group so.
+            if let Plan::Union { inputs, columns } = operator
+                && let [own, fixed @ Plan::Values { .. }] = &inputs[..]
+            {
+                let pairs = columns.iter().zip(own.columns());
+                let handed_on = pairs.filter(|(_, own)| self.lineage.inputs([*own], &known).is_empty());
+                known.extend(Vec::from_iter(handed_on.map(|(column, _)| *column).chain(fixed.columns())));
+            }
             let meets_rows = has_picked && !matches!(operator, Plan::Extend { .. });
             let values = computed(operator);
             let touched = values.iter().filter(|(_, value)| meets_rows || !value.columns().is_disjoint(&reached));

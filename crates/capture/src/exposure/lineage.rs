@@ -12,7 +12,7 @@ pub(super) type TableColumn<'a> = (&'a str, usize);
 pub(super) struct Lineage<'a> {
     /// Of the columns that are computed row by row.
     pub definitions: HashMap<Column, &'a Expr>,
-    /// Each with the scan or window that last gave it to a row, by its first column.
+    /// Each with the scan, aggregate or window that last gave it to a row, by its first column.
     origins: HashMap<Column, BTreeSet<(TableColumn<'a>, Column)>>,
     /// The scans and windows that each comes from, by their first columns.
     scans: HashMap<Column, Columns>,
@@ -45,6 +45,7 @@ impl<'a> Lineage<'a> {
             Plan::Aggregate { aggregates, .. } => {
                 for (column, aggregate) in aggregates {
                     self.derive(*column, &aggregate.argument);
+                    self.move_to(aggregates[0].0, *column);
                     self.measures.extend((aggregate.fold == Fold::Sum).then_some(*column));
                     if matches!(aggregate.fold, Fold::Sum | Fold::Count) {
                         self.of_one_row.remove(column);
@@ -56,7 +57,7 @@ impl<'a> Lineage<'a> {
                     call.exprs().for_each(|value| self.derive(*column, value));
                     self.measures.extend((call.function == WindowFunction::Fold(Fold::Sum)).then_some(*column));
                     let row = window.calls[0].0;
-                    self.origins.insert(*column, self.of([*column]).into_iter().map(|it| (it, row)).collect());
+                    self.move_to(row, *column);
                     self.scans.entry(*column).or_default().insert(row);
                 }
             }
@@ -77,11 +78,15 @@ impl<'a> Lineage<'a> {
         self.measures.extend(self.is_measure(value).then_some(column));
     }
 
+    fn move_to(&mut self, row: Column, column: Column) {
+        self.origins.insert(column, self.of([column]).into_iter().map(|origin| (origin, row)).collect());
+    }
+
     pub fn of(&self, columns: impl IntoIterator<Item = Column>) -> BTreeSet<TableColumn<'a>> {
         self.origins(columns).map(|(origin, _)| origin).collect()
     }
 
-    /// The scans and windows from which these columns have a table's column.
+    /// The scans, aggregates and windows from which these columns have a table's column.
     pub fn rows_of(&self, wanted: TableColumn, columns: Columns) -> Columns {
         self.origins(columns).filter(|(origin, _)| *origin == wanted).map(|(_, row)| row).collect()
     }

@@ -30,7 +30,8 @@ pub(super) fn links<'a>(query: &'a Plan) -> BTreeSet<Link<'a>> {
     operators.reverse();
     let lineage = &Lineage::new(&operators);
     let uses = &Uses::new(&operators, lineage);
-    let mut search = Search { lineage, uses, links: BTreeSet::new() };
+    let reads_one_column = lineage.of(uses.deciding.iter().copied().chain(query.columns())).len() == 1;
+    let mut search = Search { lineage, uses, reads_one_column, joined: vec![], links: BTreeSet::new() };
     operators.iter().for_each(|operator| search.take_in(operator));
     for (key, is_amount) in hidden_keys(&operators, lineage, uses) {
         let with_itself = |own| Link { own, other: own, is_equality: false, is_amount };
@@ -42,6 +43,10 @@ pub(super) fn links<'a>(query: &'a Plan) -> BTreeSet<Link<'a>> {
 struct Search<'q, 'a> {
     lineage: &'q Lineage<'a>,
     uses: &'q Uses<'a>,
+    /// The answer then tells values, and not whose they are.
+    reads_one_column: bool,
+    /// The sets of scans whose rows equalities have made one row.
+    joined: Vec<Columns>,
     links: BTreeSet<Link<'a>>,
 }
 
@@ -86,6 +91,12 @@ impl<'a> Search<'_, 'a> {
         let Search { lineage, uses, .. } = *self;
         let is_equality = matches!(function, Function::Equal | Function::NotEqual | Function::Same);
         let ([ours, theirs], scans) = (columns.map(|it| lineage.of([it])), columns.map(|it| lineage.scans([it])));
+        if is_condition && *function == Function::Equal {
+            let mut rows = &scans[0] | &scans[1];
+            let earlier = Vec::from_iter(self.joined.extract_if(.., |it| !it.is_disjoint(&rows)));
+            rows.extend(earlier.into_iter().flatten());
+            self.joined.push(rows);
+        }
         // `Same` pairs a subquery's outer rows with themselves.
         for (a, b) in ours.iter().cartesian_product(&theirs).filter(|(a, b)| a != b || *function != Function::Same) {
             if is_equality || is_condition || a.0 != b.0 {
@@ -101,7 +112,10 @@ impl<'a> Search<'_, 'a> {
     fn combined(&mut self, function: &Function, operands: [&Expr; 2]) {
         let Search { lineage, uses, .. } = *self;
         let [our_rows, their_rows] = operands.map(|it| lineage.scans(it.columns()));
-        if our_rows == their_rows || operands.iter().flat_map(|it| it.columns()).all(|it| lineage.is_total(it)) {
+        if self.reads_one_column
+            || our_rows == their_rows
+            || operands.iter().flat_map(|it| it.columns()).all(|it| lineage.is_total(it))
+        {
             return;
         }
         let measures = operands.iter().filter(|it| lineage.is_measure(it)).count();
@@ -110,7 +124,8 @@ impl<'a> Search<'_, 'a> {
         for (a, b) in ours.iter().cartesian_product(&theirs) {
             // A column that is on both sides, as in `fee - fee * discount`, may still be of one row.
             let [here, there] = [(a, 0), (b, 1)].map(|(it, side)| lineage.rows_of(*it, operands[side].columns()));
-            if here != there && (a == b || !builds_amount) {
+            let are_joined = a.0 != b.0 && self.joined.iter().any(|rows| rows.is_superset(&(&here | &there)));
+            if here != there && !are_joined && (a == b || !builds_amount) {
                 self.link([*a, *b], false, |own| measures == 2 || uses.stored_amounts.contains(own));
             }
         }

@@ -124,7 +124,7 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
         "ALTER TABLE t ADD later date DEFAULT CAST('01/04/' || '2026 ' || interval '1 hour' AS date)",
         "CREATE SCENARIO v AS (UPDATE t SET day = CAST(written || ' ' || interval '8 hours' AS timestamp))",
         "CREATE SCENARIO v AS (DELETE FROM t WHERE day = ANY (ARRAY[written]::date[]))",
-        "CREATE SCENARIO v AS (DELETE FROM t USING (WHAT IF (DELETE FROM t WHERE day = '01/04/2026') TABLE n) q)",
+        "CREATE SCENARIO v AS (DELETE FROM t USING what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$) q)",
         "SELECT ('01/04/' || '2026')::date FROM pg_database",
         "SELECT current_date = ANY ('{01/04/2026}') FROM pg_database",
     ] {

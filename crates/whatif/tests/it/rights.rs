@@ -596,7 +596,7 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
     let weighted = |weight: &str| format!("SELECT sum(x), count(id) FROM (SELECT id, fee * {weight} AS x FROM t) w");
     let ranked = |order: &str| format!("(SELECT *, rank() OVER (ORDER BY {order}) AS r FROM t) w");
     let tested = |value: &str| format!("(SELECT *, {value} AS x FROM t) w WHERE x < 1");
-    let first = "(SELECT * FROM t ORDER BY id LIMIT 1) w";
+    let first = "(SELECT id, region, minutes FROM t ORDER BY id LIMIT 1) w";
     let mut faults = vec![];
     // Which are refused of an insertion, a new id and a scaled fee.
     for (query, refused) in [
@@ -642,13 +642,16 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
         (format!("SELECT count(*) FROM {}", tested("fee - fee * (SELECT max(d) FROM t)")), ""),
         (format!("SELECT count(*) FROM {}", tested("fee + (SELECT max(d) FROM t)")), ""),
         ("SELECT sum(fee) FILTER (WHERE id <= m), min(m) FROM (SELECT *, min(id) OVER () AS m FROM t) w".into(), "insert id"),
-        (format!("SELECT min(id), sum(fee) FROM {first}"), "insert id"),
+        (format!("SELECT min(id), sum(minutes) FROM {first}"), "insert id"),
         (format!("SELECT count(*) FROM {first}, generate_series(1, minutes)"), "insert id"),
         (format!("SELECT count(*) FROM (SELECT region FROM {first} INTERSECT SELECT 'n') x"), "insert id"),
         ("SELECT x FROM (SELECT id, 1 AS x FROM t WHERE d > 1 UNION ALL SELECT id, 0 FROM t WHERE d <= 1) u ORDER BY id LIMIT 1".into(), "insert id"),
         ("SELECT region, max(fee) FROM t GROUP BY 1 ORDER BY 2 LIMIT 1".into(), "insert"),
         ("SELECT region, percentile_disc(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY 1 ORDER BY 2 LIMIT 1".into(), "insert"),
-        ("SELECT max(fee), sum(minutes) FROM (SELECT fee, minutes FROM t ORDER BY minutes LIMIT 2) w".into(), "insert"),
+        ("SELECT max(fee), sum(minutes) FROM (SELECT fee, minutes FROM t ORDER BY minutes LIMIT 2) w".into(), "insert fee"),
+        (format!("SELECT count(*) FROM {}", tested("fee - avg(fee) OVER ()")), ""),
+        ("SELECT count(*) FROM (SELECT fee - spent AS x FROM t JOIN customers USING (id)) w WHERE x < 1".into(), "insert id"),
+        ("SELECT sum(fee) FROM (SELECT t.id - c.id AS x, fee FROM t, customers c) w WHERE x = 0".into(), "insert id"),
         ("SELECT region, sum(fee) / nullif(sum(sum(fee)) OVER (), 0) FROM t GROUP BY 1".into(), ""),
         ("SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY ROLLUP (1)".into(), ""),
     ] {

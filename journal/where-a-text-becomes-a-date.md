@@ -1,0 +1,24 @@
+# Where a text becomes a date
+
+## The problem
+
+Stored SQL has the month first, so under `DateStyle DMY` a statement beside it is refused if its own text has a date whose order matters ([misreads.md](misreads.md#the-day-first)).
+Views are written out before the binder runs, so the statement's tokens were searched for such dates. Each of three fixes to that search left or made
+[another wrong answer](bugs/day_first_cast_that_ends_in_an_interval_has_the_month_first.md) or a needless refusal.
+
+## What was weighed
+
+Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Search the syntax tree | It has no types either: `'1.2.3'` and `at::date` would still be suspects. |
+| Let the binder refuse in stored SQL too | A session with the day first could not read a view that has `written::date`. |
+| Mark the views in the text that is written out | The marks would have to reach into the strings of calls, and stay out of what a capture stores. |
+| **Let the binder refuse everywhere. If it does, bind the session's own words alone** | Chosen (`session/src/date_style.rs`). |
+
+Most statements run under a binder that refuses, so a place that nobody has thought of gives an error and no wrong date.
+Only one whose stored SQL has such a place runs with the month first, and only after its own words have passed with each view as a list of columns.
+
+Three parts have no statement's binder. A default and a sweep's values are computed as they are parsed, so they are parsed once more. A query on `pg_catalog` checks each value as it casts it.
+A named scenario is bound anew for each capture, so its tree is checked for what any types could make a date.
