@@ -124,7 +124,7 @@ impl<'a> Search<'_, 'a> {
         for (a, b) in ours.iter().cartesian_product(&theirs) {
             // A column that is on both sides, as in `fee - fee * discount`, may still be of one row.
             let [here, there] = [(a, 0), (b, 1)].map(|(it, side)| lineage.rows_of(*it, operands[side].columns()));
-            let are_joined = a.0 != b.0 && self.joined.iter().any(|rows| rows.is_superset(&(&here | &there)));
+            let are_joined = a.0 != b.0 && self.joined.iter().any(|rows| here.is_subset(rows) && there.is_subset(rows));
             if here != there && !are_joined && (a == b || !builds_amount) {
                 self.link([*a, *b], false, |own| measures == 2 || uses.stored_amounts.contains(own));
             }
