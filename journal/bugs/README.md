@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 965 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 971 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -8,7 +8,6 @@ Each has a page: how it showed, its cause, its fix and its test. 965 are mended,
 | Bug | Class |
 |---|---|
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
-| [Under `DateStyle DMY`, a cast of a text that ends in an interval has the month first](day_first_cast_that_ends_in_an_interval_has_the_month_first.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
 | [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
@@ -16,11 +15,9 @@ Each has a page: how it showed, its cause, its fix and its test. 965 are mended,
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
-| [A role named `"10"` takes the administrator's place in `has_table_privilege`](role_named_10_takes_the_administrators_place_in_the_catalog.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
-| [Under `ALLOW (ALL)`, a grantee may still set an id that orders rows, and so read one customer's values](rank_beside_a_groups_key_singles_out_a_customer.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
@@ -40,11 +37,9 @@ Each has a page: how it showed, its cause, its fix and its test. 965 are mended,
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
-| [A second change of a table's columns stops the `PURGE` of a capture over its view](second_change_of_columns_stops_a_purge_over_a_view.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
-| [A view that `DROP COLUMN … CASCADE` spares may not be readable by a write or a scenario](view_that_cascade_spares_can_only_be_selected.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
@@ -225,6 +220,7 @@ Each has a page: how it showed, its cause, its fix and its test. 965 are mended,
 | [A cursor sees writes that came after it was opened, and gives rows that were rolled back](cursor_reads_the_wrong_moment.md) |  |
 | [A bit that flipped in a spilled file reached the answer](damage_to_a_spill_reaches_the_answer.md) | A copy and a CRC of all that is spilled, and eight bytes for each write. |
 | [Under `DateStyle` DMY, some casts beside a view or a scenario read the month first](day_first_cast_beside_a_view_reads_the_month_first.md) |  |
+| [Under `DateStyle DMY`, a cast of a text that ends in an interval has the month first](day_first_cast_that_ends_in_an_interval_has_the_month_first.md) | Under `DMY`, a statement that reads more than tables is bound once more, and twice if its stored SQL makes a date of a text. |
 | [Under `DateStyle` DMY, odd spellings of a date beside a capture or a view had the month first](day_first_date_inside_what_if_has_the_month_first.md) |  |
 | [01/04/2026 was always loaded as 4 January](day_first_dates_cannot_be_declared.md) |  |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
@@ -409,6 +405,7 @@ Each has a page: how it showed, its cause, its fix and its test. 965 are mended,
 | [A resumed read through a store that ignores ranges loaded its first rows twice](resumed_read_doubles_rows.md) |  |
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
 | [A few conjuncts of a change were tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) |  |
+| [A role named `"10"` takes the administrator's place in `has_table_privilege`](role_named_10_takes_the_administrators_place_in_the_catalog.md) |  |
 | [After columns were renamed and another dropped, a scenario changed the wrong column](scenario_changes_the_wrong_column_after_renames.md) | `Version` has a new field, `renames`, which 0.2 ignores and loses. Renames that 0.2 made cannot be followed past a dropped or retyped column. |
 | [With a named scenario first in search_path, a capture answered with its baseline](scenario_in_search_path_gives_the_baseline.md) | One look-up for each schema in a path other than the default. |
 | [A named scenario was not listed among the schemas](scenario_is_not_among_the_schemas.md) |  |
@@ -686,6 +683,7 @@ Each has a page: how it showed, its cause, its fix and its test. 965 are mended,
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
 | [A `PURGE` that the controller takes over just as its disk stalls is not finished](purge_taken_over_as_the_disk_stalls_is_not_finished.md) |  |
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
+| [Under `ALLOW (ALL)`, a grantee may still set an id that orders rows, and so read one customer's values](rank_beside_a_groups_key_singles_out_a_customer.md) | Under `ALL`, a user without the table can no longer set a column that ranks rows and is shown only as a `min` or `max` beside other values, nor one whose difference from another row's is only tested. A line that names the column allows both. |
 | [Under `ALLOW (ALL)`, a window that reads only its order lets a grantee read single rows](rank_by_id_times_the_fee_singles_out_a_customer.md) | Under `ALL`, a user without the table cannot insert beneath a `LIMIT`, nor set a column that only orders, until the owner adds a line for it. |
 | [A reader's copy of a shuffle's file stays for up to a minute](readers_copy_of_a_shuffle_stays_a_minute.md) |  |
 | [A recovery keeps purged rows on the disks, if a transaction still held them when the power failed](recovery_keeps_the_rows_of_an_earlier_purge.md) |  |
@@ -888,6 +886,7 @@ Each has a page: how it showed, its cause, its fix and its test. 965 are mended,
 | [A `DISTINCT` aggregate of long values was refused for memory, and did not spill](distinct_of_long_values_does_not_spill.md) | The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then. One that cannot spill also gets further, and is stopped by the node's limit: a window over long values took 234 of 256 MiB, where it had taken 191, and 513 of 512. The node survived. |
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
 | [Dropping an unread column stops the schedule and the purge of a capture over a view](drop_of_an_unread_column_stops_schedule_and_purge_over_a_view.md) |  |
+| [`DROP ROLE a, b` is a syntax error](drop_role_takes_no_list.md) |  |
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
 | [An everyday capture of an earlier version could not be read once its tables were dropped](everyday_older_capture_is_lost_with_its_tables.md) | From its terms, such a capture [can miss an overflow](older_capture_skips_an_overflow.md), as it did in the version that made it. |
 | [An `EXISTS` got `53200` on 512 MiB, and was answered on 400 and on 700](exists_is_refused_where_a_smaller_node_spills.md) |  |
@@ -981,6 +980,7 @@ Each has a page: how it showed, its cause, its fix and its test. 965 are mended,
 | [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) |  |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
+| [A second change of a table's columns stops the `PURGE` of a capture over its view](second_change_of_columns_stops_a_purge_over_a_view.md) | A capture's entry has its views' texts once more. |
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |
 | [A new cluster waits for `cluster init` if a seed is spelt otherwise than its `--peer`](seeds_by_host_name_no_longer_found_a_cluster.md) |  |
 | [`SEEK` failed at a value that it had passed over](seek_fails_at_a_value_that_it_passed_over.md) |  |
@@ -1035,6 +1035,7 @@ Each has a page: how it showed, its cause, its fix and its test. 965 are mended,
 | [A view is refused after a reload of a table that its scenario does not change](view_is_refused_for_a_table_that_its_scenario_leaves.md) | None of its own. |
 | [A user who may write to a table and read a view of it cannot do both in one statement](view_lends_nothing_to_a_write_to_its_table.md) |  |
 | [A view whose query has a constant that fails could not be made](view_of_a_failing_constant_is_refused.md) |  |
+| [A view that `DROP COLUMN … CASCADE` spares may not be readable by a write or a scenario](view_that_cascade_spares_can_only_be_selected.md) |  |
 | [A view that takes the columns of `what_if()` by name is refused once they move](view_that_names_what_ifs_columns_is_refused_once_they_move.md) |  |
 | [A view with a column called `scenario` was refused after a reload](view_with_the_word_scenario_is_refused.md) | None. [It still does not look into the scenario](view_is_refused_for_a_table_that_its_scenario_leaves.md). |
 | [`what_if()` refused to set a parameter of a capture that its statements read](what_if_refuses_a_parameter_of_a_capture_that_it_reads.md) |  |

@@ -81,7 +81,14 @@ impl Guesses {
         for search_path in paths {
             // A copy, which cannot move the statement's snapshot.
             let seen = resolver.transaction.frozen().await?;
-            let resolver = Resolver { transaction: &seen, scenario: None, arguments: &[], search_path, ..resolver };
+            let resolver = Resolver {
+                transaction: &seen,
+                scenario: None,
+                arguments: &[],
+                search_path,
+                dates: Dates::MonthFirst,
+                ..resolver
+            };
             for point in points_for(item) {
                 let fields =
                     describe_at(resolver, &statement, &point, 0).await.map(|(description, _)| description.fields);

@@ -638,7 +638,7 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
         (format!("SELECT sum(fee) FROM {}", tested("id - (SELECT min(id) FROM t)")), "insert id"),
         (format!("SELECT sum(fee) FROM {}", tested("id * (SELECT 1 / avg(id) FROM t)")), "insert id"),
         (format!("SELECT sum(fee) FROM {}", tested("id + (SELECT -min(minutes) FROM t)")), "insert id"),
-        (format!("SELECT sum(fee) FROM {}", tested("fee - avg(fee) OVER ()")), "insert"),
+        (format!("SELECT sum(fee), sum(d) FROM {}", tested("fee - avg(fee) OVER ()")), "insert"),
         (format!("SELECT count(*) FROM {}", tested("fee - fee * (SELECT max(d) FROM t)")), ""),
         (format!("SELECT count(*) FROM {}", tested("fee + (SELECT max(d) FROM t)")), ""),
         ("SELECT sum(fee) FILTER (WHERE id <= m), min(m) FROM (SELECT *, min(id) OVER () AS m FROM t) w".into(), "insert id"),
@@ -653,7 +653,7 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
         ("SELECT count(*) FROM (SELECT fee - spent AS x FROM t JOIN customers USING (id)) w WHERE x < 1".into(), "insert id"),
         ("SELECT sum(fee) FROM (SELECT t.id - c.id AS x, fee FROM t, customers c) w WHERE x = 0".into(), "insert id"),
         ("SELECT region, sum(fee) / nullif(sum(sum(fee)) OVER (), 0) FROM t GROUP BY 1".into(), ""),
-        ("SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY ROLLUP (1)".into(), ""),
+        ("SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY ROLLUP (1)".into(), "insert"),
     ] {
         admin.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann")).unwrap();
         let mut steps = vec![
