@@ -8,7 +8,7 @@ Found by: a tester (a model) of the promises
 
 **Cause.** The merge compared each side's record of files with the base's, which shows neither a truncation nor a file that is loaded again as it was. And it looked for a collision only from the side that committed later, though the side that rewrote counts as the earlier.
 
-**Fix.** A version counts its loads and truncations, and a load from files conflicts with a truncation. Two loads of a file collide if either has taken it for new, which also covers a rebuild by `DELETE`. Other appends still commute with `TRUNCATE`.
+**Fix.** A version counts its loads and truncations, and a load [with `NEW_FILES`](plain_load_conflicts_with_a_truncate.md) conflicts with a truncation. Two loads of a file collide if either has taken it for new, which also covers a rebuild by `DELETE`. Other appends still commute with `TRUNCATE`.
 
 **Test.** `loads_that_overlap_a_rebuild_take_each_file_once` in `session/tests/it/overlaps.rs`.
 

@@ -4,7 +4,7 @@
 //! alone, or an expired month would come back with the next load. `TRUNCATE` empties it.
 //!
 //! Appends never conflict, but loads from files can, since they read and write this record. If a load has taken a file for
-//! new, no other that overlaps it may add its rows. Nor may a load overlap a `TRUNCATE`. The second to commit gets `40001`, and finds the record
+//! new, no other that overlaps it may add its rows. Nor may it overlap a `TRUNCATE`. The second to commit gets `40001`, and finds the record
 //! as it is when it tries again.
 
 use std::collections::BTreeMap;
@@ -22,11 +22,12 @@ use crate::version::NewFiles;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadedFiles(Arc<BTreeMap<u64, Stamp>>);
 
-/// A hash of a file's length and tag, and whether it was loaded only because it was new. Names would double its size.
+/// A hash of a file's length and tag, whether it was loaded only because it was new, and how often it has been loaded
+/// again. Names would double its size.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Stamp(u64, bool);
+struct Stamp(u64, bool, #[serde(default)] u64);
 
-/// How often the record has been changed, in each way. It cannot tell that itself: a file may be loaded again as it was.
+/// How often the record has been relied on to choose files, and how often emptied.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct LoadedChanges {
     loads: u64,
@@ -53,7 +54,7 @@ impl LoadedFiles {
     pub fn has_seen(&self, file: LoadedFile) -> Seen {
         match self.0.get(&file.address) {
             None => Seen::Never,
-            Some(Stamp(state, _)) if *state == file.state => Seen::AsItIs,
+            Some(Stamp(state, ..)) if *state == file.state => Seen::AsItIs,
             Some(_) => Seen::Otherwise,
         }
     }
@@ -75,13 +76,15 @@ impl Version {
     pub(crate) fn with_loads_of(&self, appender: &Version, base: &Version, name: &str) -> Result<Version> {
         let (own, before) = (self.loaded_changes, base.loaded_changes);
         let loads = appender.loaded_changes.loads - before.loads;
-        if loads > 0 && own.truncations > before.truncations {
+        let is_truncated = own.truncations > before.truncations;
+        if loads > 0 && is_truncated {
             return Err(conflict(name, "truncated or loaded from files"));
         }
         let appended = || appender.loaded.since(&base.loaded);
-        // A file that the base has was taken for new by neither, whatever its stamp says of earlier loads.
-        let mut unknown = appended().filter(|(address, _)| !base.loaded.0.contains_key(address));
-        if unknown.any(|(address, stamp)| self.loaded.0.get(address).is_some_and(|own| stamp.1 || own.1)) {
+        // A file that both have known was taken for new by neither, whatever its stamp says of earlier loads.
+        let mut unknown = appended().filter(|(address, _)| is_truncated || !base.loaded.0.contains_key(address));
+        if unknown.any(|(address, stamp)| self.loaded.0.get(address).is_some_and(|own| (loads > 0 && stamp.1) || own.1))
+        {
             return Err(conflict(name, "loaded from the same files"));
         }
         let loaded = self.loaded.with(appended().map(|(address, stamp)| (*address, *stamp)));
@@ -94,9 +97,12 @@ impl Entry {
     pub fn remembering(&self, files: &[LoadedFile], are_new: bool) -> Entry {
         let Version { loaded, loaded_changes: changes, .. } = self.table_version();
         // To load a file again does not undo that it was taken for new.
-        let was_new = |file: &LoadedFile| are_new || loaded.0.get(&file.address).is_some_and(|stamp| stamp.1);
-        let stamps = files.iter().map(|file| (file.address, Stamp(file.state, was_new(file))));
-        self.with_loaded(loaded.with(stamps), LoadedChanges { loads: changes.loads + 1, ..*changes })
+        let stamp = |file: &LoadedFile| match loaded.0.get(&file.address) {
+            Some(Stamp(_, was_new, repeats)) => Stamp(file.state, are_new || *was_new, repeats + 1),
+            None => Stamp(file.state, are_new, 0),
+        };
+        let stamps = files.iter().map(|file| (file.address, stamp(file)));
+        self.with_loaded(loaded.with(stamps), LoadedChanges { loads: changes.loads + u64::from(are_new), ..*changes })
     }
 
     /// The next version, which has no rows and has loaded no files.

@@ -259,18 +259,28 @@ async fn loads_that_overlap_a_rebuild_take_each_file_once() {
         |path: &str, options: &str| format!("COPY t FROM '{}' (FORMAT csv{options})", node.import(path).display());
     let (monday, all, new) = (copy("monday.csv", ""), copy("", ""), copy("", ", NEW_FILES"));
     let [truncated, deleted] = ["TRUNCATE t", "DELETE FROM t"].map(|emptied| format!("{emptied}; {all}"));
-    let truncate = "TRUNCATE t".to_owned();
+    let (truncate, renewed) = ("TRUNCATE t".to_owned(), format!("TRUNCATE t; {new}"));
     for (block, between) in [
         (&truncated, &new),
         (&new, &truncated),
         (&deleted, &new),
         (&new, &deleted),
-        (&monday, &truncate),
-        (&truncate, &monday),
+        (&new, &truncate),
+        (&truncate, &new),
+        (&monday, &renewed),
+        (&renewed, &monday),
     ] {
         ann.run(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t (day text); {monday}; BEGIN; {block}")).await;
         bob.run(&format!("BEGIN; {between}; COMMIT")).await;
         assert_eq!(ann.code("COMMIT").await, "40001", "{between} during {block}");
+    }
+    // A plain load is an append. It comes after the TRUNCATE, so its file is remembered.
+    for (block, between) in [(&monday, &truncate), (&truncate, &monday), (&all, &truncate), (&truncate, &all)] {
+        ann.run(&format!("DROP TABLE t; CREATE TABLE t (day text); {monday}")).await;
+        ann.run(&format!("BEGIN; {block}")).await;
+        bob.run(&format!("BEGIN; {between}; COMMIT")).await;
+        let days = ann.run(&format!("COMMIT; {new}; SELECT string_agg(day, ' ' ORDER BY day) FROM t")).await;
+        assert_eq!(days, "monday tuesday", "{between} during {block}");
     }
     // This DELETE finds no row, so the rebuild is a mere append.
     ann.run(&format!("TRUNCATE t; BEGIN; {deleted}")).await;
