@@ -44,8 +44,13 @@ pub struct AlterTable {
 /// One part of an `ALTER TABLE`.
 #[derive(Clone, Debug)]
 pub enum Alteration {
-    /// `RENAME TO` or `SET SCHEMA`: the whole new name.
-    Rename(Name),
+    /// `RENAME TO` or `SET SCHEMA`.
+    Rename {
+        /// The whole new name.
+        to: Name,
+        /// Whether it is `SET SCHEMA`, for which that may be the old one.
+        may_stay: bool,
+    },
     /// `REFRESH COLUMNS`, by which an external table takes those that its lake has now.
     RefreshColumns,
     /// `SET LOCATION`, by which an external table is looked for elsewhere.

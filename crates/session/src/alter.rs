@@ -67,8 +67,11 @@ async fn apply_together(
     old: Entry,
     alterations: &[Alteration],
 ) -> Result<Entry> {
-    if old.kind() != Kind::View || !matches!(alterations, [Alteration::Rename(_)]) {
+    if old.kind() != Kind::View || !matches!(alterations, [Alteration::Rename { .. }]) {
         old.expect(Kind::Table)?;
+    }
+    if matches!(alterations, [Alteration::Rename { to, may_stay: true }] if to.text == old.table.name) {
+        return Ok(old);
     }
     if old.external().is_some()
         || alterations.iter().any(|it| matches!(it, Alteration::RefreshColumns | Alteration::SetLocation(_)))
@@ -258,7 +261,7 @@ fn check_is_no_partition_key(entry: &Entry, position: usize) -> Result<()> {
 async fn apply(call: &Call, entry: Entry, alteration: &Alteration) -> Result<Entry> {
     let mut table = entry.table.clone();
     match alteration {
-        Alteration::Rename(to) => return definition::rename(call, entry, to).await,
+        Alteration::Rename { to, .. } => return definition::rename(call, entry, to).await,
         Alteration::Unenforced(constraint) => {
             definition::notice_unenforced(call, constraint);
             return Ok(entry);

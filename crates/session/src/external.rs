@@ -45,7 +45,7 @@ fn table_of(call: &Call, name: &str, columns: &Columns, reading: &Reading) -> Re
 pub(crate) async fn alter(call: &Call, mut entry: Entry, alterations: &[Alteration]) -> Result<Entry> {
     for alteration in alterations {
         match alteration {
-            Alteration::Rename(to) => entry = rename(call, entry, to).await?,
+            Alteration::Rename { to, .. } => entry = rename(call, entry, to).await?,
             Alteration::RefreshColumns => entry = refresh_columns(call, entry).await?,
             Alteration::SetLocation(path) => entry = set_location(call, entry, path).await?,
             _ => entry.expect_writable()?,

@@ -17,10 +17,10 @@ impl Reader<'_> {
         let (schema, own_name) = name.text.rsplit_once('.').unwrap_or(("public", &name.text));
         let alterations = if self.words(&["rename", "to"]) {
             let to = self.simple_name()?;
-            vec![Alteration::Rename(Name { text: in_schema(schema, &to.text), ..to })]
+            vec![Alteration::Rename { to: Name { text: in_schema(schema, &to.text), ..to }, may_stay: false }]
         } else if self.words(&["set", "schema"]) {
             let to = self.simple_name()?;
-            vec![Alteration::Rename(Name { text: in_schema(&to.text, own_name), ..to })]
+            vec![Alteration::Rename { to: Name { text: in_schema(&to.text, own_name), ..to }, may_stay: true }]
         } else {
             self.list(Self::alteration)?.concat()
         };

@@ -23,6 +23,9 @@ async fn schemas_and_the_search_path_are_as_in_postgresql() {
         INSERT INTO t SELECT s FROM a.t
         SELECT * FROM t ORDER BY 1
         DROP TABLE t; ALTER TABLE t SET SCHEMA "B b"
+        ALTER TABLE "B b".t SET SCHEMA "B b"; ALTER TABLE t SET SCHEMA public
+        ALTER TABLE t SET SCHEMA "B b"
+        ALTER TABLE t RENAME TO t
         SELECT * FROM t, "B b".t other
         SET search_path = "B b"
         SELECT * FROM a
