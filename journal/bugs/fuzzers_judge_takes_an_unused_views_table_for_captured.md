@@ -1,6 +1,6 @@
 # The fuzzer's judge reports a right answer at seed 21300152
 
-State: open
+State: mended
 Class: checks
 Found by: the fuzzer, seed 21300152
 
@@ -8,8 +8,8 @@ Found by: the fuzzer, seed 21300152
 
 **Cause.** The judge takes that table for one of the capture's, and expects it as it was.
 
-**Fix.** None yet. The judge should count only the tables that the query reads.
+**Fix.** Until the refresh, PostgreSQL has the capture's tables as they were, and the others as they are.
 
-**Test.** None but that seed of `whatif-bench fuzz`, which no test runs.
+**Test.** `fuzz::a_change_of_a_table_that_only_an_unused_view_reads`, which runs that seed.
 
 **Cost.** None.

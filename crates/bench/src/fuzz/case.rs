@@ -195,6 +195,18 @@ impl Case {
         query
     }
 
+    /// Whether the capture mentions the table, by itself or through a view.
+    pub fn captures(&self, table: &str) -> bool {
+        let has = |text: &str, name: &str| text.split([' ', '\n', ',', ';', '(', ')']).contains(&name);
+        let mut text = self.create_capture(false);
+        for (name, query) in self.views().collect_vec().into_iter().rev() {
+            if has(&text, name) {
+                text += &format!(" {query}");
+            }
+        }
+        has(&text, table)
+    }
+
     /// The statements that make the tables in whatif.
     pub fn load(&self) -> impl Iterator<Item = String> {
         let schemas = self.tables.iter().filter_map(Table::schema).map(|schema| format!("CREATE SCHEMA {schema}"));

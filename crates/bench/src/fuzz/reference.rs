@@ -80,6 +80,23 @@ impl Reference {
         Ok(self.connection.run(&sql.join("; "))?.map(drop))
     }
 
+    /// Keeps a copy of each table's rows under the label.
+    pub fn save(&mut self, tables: &[&str], label: &str) -> Result<()> {
+        tables.iter().enumerate().try_for_each(|(number, table)| {
+            let copy = format!("{label}_{number}");
+            let sql = format!("DROP TABLE IF EXISTS {copy}; CREATE TEMP TABLE {copy} AS TABLE {table}");
+            self.connection.execute(&sql).map(drop)
+        })
+    }
+
+    /// Gives the same tables the rows that were saved under the label.
+    pub fn put_back(&mut self, tables: &[&str], label: &str) -> Result<()> {
+        tables.iter().enumerate().try_for_each(|(number, table)| {
+            let sql = format!("DELETE FROM {table}; INSERT INTO {table} TABLE {label}_{number}");
+            self.connection.execute(&sql).map(drop)
+        })
+    }
+
     /// The table after each of the case's alterations, up to the error of the first that fails. All are then undone.
     pub fn alter(&mut self, case: &Case) -> Result<Vec<Outcome>> {
         let flags = case.capture.classes.iter().enumerate().map(|(n, class)| (&class.table, format!("in_scope_{n}")));

@@ -238,8 +238,8 @@ impl Trial {
         self.history.extend((!has_failed).then_some(transaction));
         let got = changed.and_then(|_| self.send(&case.sql(&Request::Plain)));
         checks.push(self.check(&unlimited, Step::Change, &request, got)?);
-        self.ask_again(case, checks)?;
-        if self.connections.is_empty() || (!has_failed && self.reference.change(case, statements)?.is_err()) {
+        let made = if has_failed { &[] } else { statements };
+        if !self.ask_before_refresh(case, made, checks)? || self.connections.is_empty() {
             return Ok(false);
         }
         for table in &case.tables {
@@ -273,6 +273,24 @@ impl Trial {
             return Ok(false);
         }
         self.ask_again(case, checks).map(|()| !self.connections.is_empty())
+    }
+
+    /// Makes the change in PostgreSQL, and says whether it could. Until the refresh, requests see it only in the
+    /// tables that are not the capture's.
+    fn ask_before_refresh(&mut self, case: &Case, made: &[Statement], checks: &mut Vec<Check>) -> Result<bool> {
+        let changed = made.iter().filter_map(Statement::table).unique();
+        let (captured, others): (Vec<_>, Vec<_>) = changed.partition(|table| case.captures(table));
+        if others.is_empty() {
+            self.ask_again(case, checks)?;
+            return Ok(made.is_empty() || self.reference.change(case, made)?.is_ok());
+        }
+        self.reference.save(&captured, "as_captured")?;
+        let is_made = self.reference.change(case, made)?.is_ok();
+        self.reference.save(&captured, "as_changed")?;
+        self.reference.put_back(&captured, "as_captured")?;
+        self.ask_again(case, checks)?;
+        self.reference.put_back(&captured, "as_changed")?;
+        Ok(is_made)
     }
 
     fn ask_again(&mut self, case: &Case, checks: &mut Vec<Check>) -> Result<()> {

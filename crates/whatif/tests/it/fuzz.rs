@@ -75,6 +75,11 @@ fn a_case_that_takes_the_seldom_ways() {
 }
 
 #[test]
+fn a_change_of_a_table_that_only_an_unused_view_reads() {
+    without_differences(1, 1, 21300152..21300153, Shapes { wide: true, with_changes: true, ..Shapes::default() });
+}
+
+#[test]
 fn wide_changes_on_one_node() {
     agrees_with_postgresql(1, 5, 3150..3270, Shapes { wide: true, with_changes: true, ..Shapes::default() });
 }
