@@ -59,6 +59,7 @@ lint: build-tools $(PYTHON)/requirements.txt $(WORKBENCH)/node_modules
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	scripts/lint-python
 	scripts/list-bugs --check
+	cat promises/planted/*.patch | patch --dry-run --quiet --fuzz 0 --strip 1
 	npm --prefix $(WORKBENCH) run --silent lint
 
 $(WORKBENCH)/node_modules: $(WORKBENCH)/package-lock.json

@@ -134,9 +134,11 @@ def zone_drops_half_its_packets(stage: Stage, rng: random.Random) -> None:
     zone = _any_zone(stage, rng)
     with _amid_writes(stage, zone, rng) as witnesses, stage.cluster.network.lose(zone, stage.cluster.others(*zone), 50):
         stage.note("lossy zone", zone)
-        time.sleep(LOSSY_S)
-        if not witnesses.await_write(WRITES_RESUME_S):
-            stage.breach(f"no write was acknowledged in {WRITES_RESUME_S} s beside a zone that loses packets")
+        began = time.monotonic()
+        for after_s in (0, LOSSY_S):
+            time.sleep(max(0, began + after_s - time.monotonic()))
+            if not witnesses.await_write(WRITES_RESUME_S):
+                stage.breach(f"no write was acknowledged in {WRITES_RESUME_S} s beside a zone that loses packets")
 
 
 def load_without_two_holders(stage: Stage, rng: random.Random) -> None:

@@ -371,10 +371,13 @@ fn random_refreshes_equal_new_captures() -> Result<()> {
 
 #[test]
 fn random_reloads_are_followed() -> Result<()> {
-    let campaign = bench::Campaign { binary: WHATIF.into(), nodes: 1, threads: 3, seeds: 15..18 };
-    let tally =
-        bench::fuzz::refreshes::run(&campaign, Cases::Reloads, |seed, script| anyhow::bail!("seed {seed}:\n{script}"))?;
-    assert!(tally.contains_key("incrementally"), "{tally:?}");
+    for seeds in [0..6, 15..18] {
+        let campaign = bench::Campaign { binary: WHATIF.into(), nodes: 1, threads: 3, seeds };
+        let tally = bench::fuzz::refreshes::run(&campaign, Cases::Reloads, |seed, script| {
+            anyhow::bail!("seed {seed}:\n{script}")
+        })?;
+        assert!(tally.contains_key("incrementally"), "{tally:?}");
+    }
     Ok(())
 }
 

@@ -78,3 +78,17 @@ fn sources_are_the_rows_that_windows_read() -> anyhow::Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_count_reads_its_frame_and_a_rank_only_its_own_row() -> anyhow::Result<()> {
+    let service = Service::start(WHATIF, 1)?;
+    let mut ours = service.connect(0)?;
+    ours.execute("CREATE TABLE t AS SELECT generate_series(1, 9) AS id")?;
+    for (call, ids) in [("count(*)", "5 6 7"), ("rank()", "7")] {
+        let query = format!("SELECT id, {call} OVER (ORDER BY id ROWS 2 PRECEDING) AS v FROM t");
+        ours.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query}"))?;
+        let got = ours.execute("SELECT id FROM sources('c', 't', 'id = 7') ORDER BY 1")?;
+        assert_eq!(got.rows.into_iter().flatten().flatten().join(" "), ids, "{call}");
+    }
+    Ok(())
+}
