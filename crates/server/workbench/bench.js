@@ -86,18 +86,16 @@ function Described({ capture, catalog, reload }) {
     home: column.role === "key" ? home : capture,
     captured_at: round,
   }));
-  const { obstacle: unfiltered, ...filtered } = useFiltering(draft.filters ?? [], capture, statements, round);
+  const given = { capture, catalog, draft, statements, round };
+  const trials = VIEWS.get(view).trials?.(given) ?? [];
+  const { obstacle: unfiltered, ...filtered } = useFiltering(draft.filters ?? [], given, trials);
   const scope = {
-    capture,
-    catalog,
+    ...given,
     reload,
-    draft,
     edit,
     measure,
     keys: capture.keys.filter(({ name }) => name !== measure?.name),
-    statements,
     ...filtered,
-    round,
     onInspect: setCell,
   };
   const obstacle = view !== "Definition" && (unfinished(draft.steps, capture) ?? unfiltered);

@@ -10,7 +10,8 @@ const PATTERNS = {
   comma: /^-?(0|[1-9]\d*|[1-9]\d{0,2}(\.\d{3})+)(,\d+)?$/,
   date: /^\d{4}-\d\d-\d\d$/,
   timestamp: /^\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?$/,
-  timestamptz: /^\d{4}-\d\d-\d\d[ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?(Z|[+-]\d\d(:?\d\d)?)$/,
+  // `10:00-11:00` is more often a slot than a time with its offset.
+  timestamptz: /^\d{4}-\d\d-\d\d(?! \d\d:\d\d-\d\d:)[ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?(Z|[+-]\d\d(:?\d\d)?)$/,
   boolean: /^(true|false)$/i,
 };
 /** A number with a decimal mark, as SQL writes it. */

@@ -12,7 +12,7 @@ async function parse(file, options, visit) {
   const parser = csvParser({
     relax_quotes: true,
     record_delimiter: ["\r\n", "\n", "\r"],
-    on_record: (cells) => void visit(cells),
+    on_record: (found, place) => void visit(options.raw ? withoutBackslashedQuotes(found, place) : found),
     ...options,
   });
   const ended = new Promise((resolve, reject) => parser.on("end", resolve).on("error", reject).resume());
@@ -49,6 +49,14 @@ async function dialectOf(file) {
   return { delimiter, isOneColumn: width === 1 };
 }
 
+/** A field that goes on after `\"` may have taken in the next lines. */
+function withoutBackslashedQuotes({ record, raw }, { lines }) {
+  const isWhole = (cell) => raw.includes(`"${cell.replaceAll('"', '""')}"`);
+  if (record.every((cell) => !cell.startsWith('"') || !cell.includes('\\"') || isWhole(cell))) return record;
+  const remedy = "Save it with doubled quotes, or load it by COPY with ESCAPE '\\'.";
+  throw new Error(`Line ${lines} has a backslash before a quote, as Spark's files do. ${remedy}`);
+}
+
 /**
  * `each` visits all records, the header first. With `tellsNull`, which is slow, an empty field is null unless it is
  * quoted. Empty rows are passed over, but in a single column they are values.
@@ -59,7 +67,7 @@ export async function recordsOf(file) {
     const cast = tellsNull && ((value, { quoting }) => (value || quoting ? value : null));
     let hasBegun = false;
     const isEmpty = (cells) => cells.every((cell) => cell === "" || cell === null);
-    const options = { ...dialect, skip_empty_lines: !isOneColumn, ...(cast && { cast }) };
+    const options = { ...dialect, skip_empty_lines: !isOneColumn, ...(cast ? { cast } : { raw: true }) };
     return parse(file, options, (cells) => {
       if (isEmpty(cells) && !(isOneColumn && hasBegun)) return;
       hasBegun = true;

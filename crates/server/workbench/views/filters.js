@@ -4,8 +4,7 @@
 // that tell rows apart. If each side were filtered by its own figures, a price cut would bring more rows under a limit,
 // and show as a rise.
 import { useSql } from "../api.js";
-import { conditionsOf, quote, string, where } from "../sql.js";
-import { under } from "./view.js";
+import { conditionsOf, quote, string, whatIf, where } from "../sql.js";
 
 /**
  * The columns that may tell rows apart, with those last that a scenario is likely to change. Between the `tied` first ones
@@ -33,9 +32,9 @@ function isAmong(rows, identity) {
 
 /**
  * `conditions` hold on any side. They are those `onKeys`, and one for all those `onFigures`. With an `obstacle`, they would
- * not pick the same rows.
+ * not pick the same rows under the statements, or in one of the view's other `trials`, each of which is a `WHAT IF` without its query.
  */
-export function useFiltering(filters, capture, statements, round) {
+export function useFiltering(filters, { capture, statements, round }, trials) {
   const [onKeys, onFigures] = [true, false].map((isKey) =>
     conditionsOf(
       filters,
@@ -51,18 +50,21 @@ export function useFiltering(filters, capture, statements, round) {
   const survey = useSql(onFigures.length > 0 && `SELECT ${[isMixed, ...repeats]}`, round);
   const [mixed, ...repeated] = (!survey.isStale && survey.result?.rows[0]) || [];
   const identity = repeated.includes("f") ? candidates.slice(0, Math.max(tied, repeated.indexOf("f"))) : candidates;
-  const [picked, scenario] = [`${baseline}${where([...onKeys, ...onFigures])}`, under(capture, statements)];
+  const [picked, scenario] = [`${baseline}${where([...onKeys, ...onFigures])}`, capture.relation];
   // If some rows go and others come, they may be the same ones under new keys.
   const hasLost = `EXISTS (SELECT FROM ${picked} AND NOT ${isAmong(scenario, identity)})`;
   const hasNew = `EXISTS (SELECT FROM ${scenario} WHERE NOT ${isAmong(baseline, identity)})`;
-  const moved = useSql(mixed === "f" && statements.length > 0 && `SELECT ${hasLost} AND ${hasNew}`, round);
+  const tests = [...(statements.length ? [whatIf(statements)] : []), ...trials].map(
+    (trial) => `EXISTS (SELECT FROM (${trial} SELECT ${hasLost} AND ${hasNew} AS moved) AS trial WHERE moved)`,
+  );
+  const moved = useSql(mixed === "f" && tests.length > 0 && `SELECT ${tests.join(" OR ")}`, round);
 
   function obstacle() {
     const figures = onFigures.join(" AND ");
     if (survey.isStale || (moved.isStale && !moved.asked)) return "The rows are being picked.";
     if (mixed === "t") return `Of some rows with the same keys, not all meet ${figures}. Filter on a key.`;
     if (moved.result?.rows[0][0] !== "t") return survey.error?.message;
-    return `The scenario changes ${identity.join(" or ")}, so the rows with ${figures} cannot be followed. Filter on a key.`;
+    return `${trials.length ? "A scenario of this view" : "The scenario"} changes ${identity.join(" or ")}, so the rows with ${figures} cannot be followed. Filter on a key.`;
   }
   const conditions = onFigures.length ? [...onKeys, isAmong(picked, identity)] : onKeys;
   return { conditions, onKeys, onFigures, obstacle: obstacle() };

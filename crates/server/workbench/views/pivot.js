@@ -2,7 +2,7 @@
 import { Plot, SERIES, colourOf } from "../chart.js";
 import { amount, change, sign, tone } from "../decimal.js";
 import { Labelled, Tick, Tile, Totals, named, toggled } from "../parts.js";
-import { equals, isInteger, quote } from "../sql.js";
+import { equals, isInteger, quote, whatIf } from "../sql.js";
 import { html } from "../vendor/libraries.js";
 import { VALUES_MAX, arrange, pivotQuestion } from "./cube.js";
 import { Amount, Change, View, keyText, nameOf } from "./view.js";
@@ -149,14 +149,21 @@ function Grid({ cube: { at, downs, acrosses }, asked, onInspect }) {
   </div>`;
 }
 
-export function SideBySide(scope) {
-  const { catalog, draft, edit, statements } = scope;
+function savedOf({ catalog, draft }) {
   const names = catalog.scenarios.map(({ name }) => name);
   const beside = (draft.beside ?? names.slice(0, 3)).filter((name) => names.includes(name));
+  return { names, beside, saved: beside.map((name) => ({ name, statements: [`SCENARIO ${quote(name)}`] })) };
+}
+
+SideBySide.trials = (scope) => savedOf(scope).saved.map(({ statements }) => whatIf(statements));
+
+export function SideBySide(scope) {
+  const { draft, edit, statements } = scope;
+  const { names, beside, saved } = savedOf(scope);
   const sides = [
     BASELINE,
     ...(statements.length ? [{ name: "This scenario", statements }] : []),
-    ...beside.map((name) => ({ name, statements: [`SCENARIO ${quote(name)}`] })),
+    ...saved,
   ];
   const axes = axesOf({ ...scope, draft: { down: draft.down, across: draft.within ?? "" } });
   const question = pivotQuestion(scope, axes, sides);

@@ -38,14 +38,26 @@ function inputsOf({ draft, capture }) {
   });
 }
 
-export function Sweep(scope) {
-  const { capture, draft, edit, round, measure } = scope;
+const number = (value) => literal(ungrouped(String(value).replace(/^\s*\+|%\s*$/g, "")), "numeric");
+
+function settingsOf(scope) {
+  const { capture, draft } = scope;
   const inputs = inputsOf(scope);
   const input = inputs.find(({ id }) => id === draft.swept) ?? inputs[0];
   const range = { ...input?.range, ...(draft.range?.id === input?.id && draft.range) };
-  const number = (value) => literal(ungrouped(String(value).replace(/^\s*\+|%\s*$/g, "")), "numeric");
   const over = (verb, step) =>
     `${whatIf(statementsOf(draft.steps, capture, input))}\n${verb} $swept FROM ${number(range.from)} TO ${number(range.to)} STEP ${number(step)}`;
+  return { inputs, input, range, over };
+}
+
+Sweep.trials = (scope) => {
+  const { input, range, over } = settingsOf(scope);
+  return input ? [over("SWEEP", range.by)] : [];
+};
+
+export function Sweep(scope) {
+  const { draft, edit, round, measure } = scope;
+  const { inputs, input, range, over } = settingsOf(scope);
   const total = totalSql(scope);
   const goal = isGiven(draft.goal) ? number(draft.goal) : `(${total})`;
   const curve = useAnswer(input && { sql: `${over("SWEEP", range.by)}\n${total}`, input, measure }, round);

@@ -11,33 +11,43 @@ const SWINGS = ["1", "5", "10", "20"];
 const BARS_MAX = 20;
 
 /** One sweep for a quantity: down and up, for each value of `split` if its class may read that. */
-function sweepSql(scope, { line, column }, split, swing) {
+function sweepOf(scope, { line, column }, split, swing) {
   const key = line.by.find(({ name, values }) => name === split && values?.length);
   const filter = where([...(key ? [`${quote(key.name)} = $swept_key`] : []), ...scopeOf(line)]);
   const update = `UPDATE ${line.relation} SET ${quote(column.name)} = ${quote(column.name)} * $swept_factor${filter}`;
   const values = key ? `$swept_key IN (${key.values.map((value) => literal(value, key.type)).join(", ")}), ` : "";
   const title = `${line.table}.${column.name}${line.scope ? ` where ${line.scope}` : ""}`;
-  return `  SELECT ${key ? `${string(`${title}, `)} || swept_key` : string(title)} AS input, swept_factor AS factor, total FROM (
-    WHAT IF (${joined([...scope.statements, update], "      ")})
-    SWEEP ${values}$swept_factor IN (${factorOf(`-${swing}`)}, ${factorOf(swing)})
-    ${totalSql(scope)}
-  ) AS sweep`;
+  const trial = `WHAT IF (${joined([...scope.statements, update], "      ")})
+    SWEEP ${values}$swept_factor IN (${factorOf(`-${swing}`)}, ${factorOf(swing)})`;
+  return { input: key ? `${string(`${title}, `)} || swept_key` : string(title), trial };
 }
 
-export function Tornado(scope) {
-  const { capture, draft, edit, statements, round } = scope;
+function settingsOf(scope) {
+  const { capture, draft } = scope;
   const lines = capture.classes.filter(({ action, set }) => action === "update" && set.some(isQuantity));
   const inputs = lines.flatMap((line) => line.set.filter(isQuantity).map((column) => ({ line, column })));
-  if (!inputs.length) {
+  const splits = new Map(named(lines.flatMap(({ by }) => by.filter(({ values }) => values))));
+  const split = draft.split ?? (lines[0] && namingColumn(lines[0])?.name);
+  const swing = SWINGS.includes(draft.swing) ? draft.swing : "10";
+  return { splits, split, swing, sweeps: inputs.map((input) => sweepOf(scope, input, split, swing)) };
+}
+
+Tornado.trials = (scope) => settingsOf(scope).sweeps.map(({ trial }) => trial);
+
+export function Tornado(scope) {
+  const { capture, edit, statements, round } = scope;
+  const { splits, split, swing, sweeps } = settingsOf(scope);
+  if (!sweeps.length) {
     return html`<div class="card">
       <${Empty} title="No quantity may change">The capture declares no number that a scenario can set.<//>
     </div>`;
   }
-  const splits = new Map(named(lines.flatMap(({ by }) => by.filter(({ values }) => values))));
-  const split = draft.split ?? namingColumn(lines[0])?.name;
-  const swing = SWINGS.includes(draft.swing) ? draft.swing : "10";
+  const pointsOf = ({ input, trial }) => `  SELECT ${input} AS input, swept_factor AS factor, total FROM (
+    ${trial}
+    ${totalSql(scope)}
+  ) AS sweep`;
   const sql = `WITH swept_points AS (
-${inputs.map((input) => sweepSql(scope, input, split, swing)).join("\n  UNION ALL\n")}
+${sweeps.map(pointsOf).join("\n  UNION ALL\n")}
 ), swept_centre AS (
   ${totalSql(scope, under(capture, statements))}
 ), swings AS (

@@ -2,7 +2,7 @@
 // all adding up, and the analyst can take the statement elsewhere.
 //
 // To add one, write a function from the bench's scope to a question, `{ sql, …what the drawing must know }`, give it to
-// `View` with a drawing, and list it in bench.js.
+// `View` with a drawing, and list it in bench.js. If it asks other scenarios than the draft's, name those in its `trials` (filters.js).
 import { records, useAnswer } from "../api.js";
 import { amount, change, grouped, tone } from "../decimal.js";
 import { Editor } from "../editor.js";

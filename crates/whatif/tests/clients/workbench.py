@@ -4,8 +4,10 @@ import codecs
 import csv
 import io
 import sys
+from datetime import UTC, datetime
 from unittest import TestCase, main
 
+import pandas
 import psycopg
 import pyarrow
 import pyarrow.parquet
@@ -288,6 +290,25 @@ class Levers(Workbench):
         cut_and_filter()
         self.expect_text("Of some rows with the same keys, not all meet bill <= 100.00")
         expect(self.page.locator(".tile")).to_have_count(0)
+
+    def test_rows_that_a_views_own_scenarios_move_are_not_taken_for_lost(self):
+        sql = """CREATE TABLE dues AS SELECT n AS who, n + 0.5 AS hours, n * 100 AS fee FROM generate_series(1, 4) n;
+          CREATE CAPTURE moving AS SELECT who, hours, fee * 12 AS cents FROM dues ALLOW (UPDATE dues SET fee);
+          CREATE CAPTURE steady AS SELECT who, hours, fee * 12.0 AS cents FROM dues ALLOW (UPDATE dues SET fee);
+          CREATE SCENARIO dearer AS (UPDATE dues SET fee = fee * 1.1)"""
+        self.make(sql, "DROP SCENARIO dearer; DROP CAPTURE moving, steady; DROP TABLE dues", "moving")
+        results = self.page.locator(".results")
+        for capture, shown in [("moving", ["cannot be followed"] * 3), ("steady", ["+720", "Met exactly", "+720"])]:
+            self.click(capture)
+            results.get_by_label("Sum of").select_option("cents")
+            results.get_by_label("Add a filter").select_option("hours")
+            results.get_by_label("Operator").select_option("≤")
+            results.get_by_label("hours", exact=True).select_option("3.5")
+            for view, text in zip(["Side by side", "Sweep", "Tornado"], shown, strict=True):
+                self.click("Overview")
+                expect(self.tile("Difference")).to_be_visible()
+                self.click(view)
+                expect(results).to_contain_text(text)
 
     def test_a_lever_keeps_showing_its_value_when_the_data_changes(self):
         sql = """CREATE TABLE cuts AS SELECT * FROM (VALUES (0.00), (0.10)) v (discount);
@@ -633,6 +654,8 @@ class Files(Workbench):
             ("sep=;\nProdukt;Preis, netto\nTee;2,50\n", ["Tee|2.50"]),
             ("Price €,Price $\n1.250,2\n3,4\n", ["1.250|2", "3.000|4"]),
             ("\nn\n1\n\n2\n", ["1", "2", "None"]),
+            ("slot,n\n2026-03-01 10:00-11:00,1\n", ["2026-03-01 10:00-11:00|1"]),
+            ('a,b\n"""x\\"" y",1\n', ['"x\\" y|1']),
             ("b,a b,a_b\n1,2,3\n", ["1|2|3"]),
         ]
         for number, (content, rows) in enumerate(files):
@@ -656,11 +679,19 @@ class Files(Workbench):
             (b"Produkt;Preis, netto\nTee;2,50\n", "by commas or by semicolons"),
             (b"a,b\n1,2\n3,4,5\n", "line 3"),
             (b'a,b\n1,"open\n2,x\n', "Quote Not Closed"),
+            (b'sku,item,price\n1,"TV 55\\"",100\n2,"TV 65\\"",200\n', "backslash before a quote"),
             ("a,b\n1,Süd\n".encode("cp1252"), "not in UTF-8"),
         ]:
             self.offer("unclear.csv", content)
             expect(self.page.get_by_role("alert")).to_contain_text(says)
             expect(self.button("Load")).to_have_count(0)
+
+    def test_a_parquet_file_of_pandas_keeps_its_index_and_its_instants(self):
+        instant = datetime(2026, 10, 25, 1, 10, tzinfo=UTC)
+        frame = pandas.DataFrame({"at": pandas.Timestamp(instant).tz_convert("Europe/Paris")}, pandas.RangeIndex(1, 3, name="id"))
+        self.load("framed.parquet", frame.to_parquet(flavor="spark"))
+        self.expect_text("Loaded 2 rows")
+        self.assertEqual(self.ask("SELECT id, at FROM framed ORDER BY 1"), [(1, instant), (2, instant)])
 
     def test_a_csv_file_as_a_spreadsheet_saves_it(self):
         self.load("saved.csv", '\ufeff"Plan name";Fee;Since\r\n"a\'); b";1.50;01/04/2026\r\nÅ;;\r\n'.encode())
