@@ -6,9 +6,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 - If a node dies just after it has restored a backup of an earlier version, `migrate::finish_restored` is left to the controller. Views and scenarios may be used before that.
 - The watchdog starts before the folder is claimed, so it might probe another cluster's folder.
-- In `COPY`'s text format under `NULL ''`, a lone final backslash gives `''` and not NULL.
-- Once Delta has widened a float to a double, 0.1 is 0.1 as a partition's value, and 0.10000000149 in a file.
-- `COMMIT AND CHAIN` or `ROLLBACK AND CHAIN` after a failure keeps `READ ONLY`.
 
 ## Could hang or starve
 
@@ -20,8 +17,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be refused
 
 - A change with `((k*v > 0 AND v = 1) OR (k*v > 0 AND v = 2)) AND 8/(k*v) > 1`, since [a guard that can fail stays inside its `OR`](bugs/shared_division_leaves_its_guard_behind_in_the_or.md).
-- `ALTER TABLE … SET SCHEMA` to its own schema; `E'\xc3\xa9'`; a whole `BACKUP`, if one node has the folder mounted read-only.
+- A whole `BACKUP`, if one node has the folder mounted read-only.
 - Open transactions, after a `cluster recover --etcd` of a catalog that was sound: it always raises the epoch.
 - A `REVOKE` or `DROP` of a restored table: `RESTORE` does not check the bounds on definitions and on a table's captures, which the new cluster's catalog may have lower.
-- A Delta table with two broken checkpoints, or a broken one after one of several parts.
 - An upload with `sql_bytes` over 2 MiB and a large body, with a broken pipe in the place of its error.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 971 are mended, and 45 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 988 are mended, and 44 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -49,7 +49,6 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [On twelve nodes, Larkspur's scenarios are slower than in 0.2.3, above all just after capturing](working_day_is_slower_after_a_capture.md) | slow |
 | [Writes wait a second or two when a voter limps](writes_wait_for_a_limping_voter.md) | slow |
 | [A write waits 12 to 19 s when voters are paused](writes_wait_for_successors_of_paused_voters.md) | slow |
-| [The fuzzer's judge reports a right answer at seed 21300152](fuzzers_judge_takes_an_unused_views_table_for_captured.md) | checks |
 | [A test of a power cut once waited in vain for the cluster to ask for a recovery](test_of_a_power_cut_once_waited_in_vain.md) | checks |
 | [The fuzzer's seed 16 has timed out twice under load, and a test of the migration once](tests_have_timed_out_under_load.md) | checks |
 
@@ -132,6 +131,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [A DELETE of a few rows emptied the table, since `live.orders.id` was read as `staging.orders.id`](schema_of_a_column_is_ignored.md) | A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL. For what 0.2 stored, see `stored_text_of_0_2_is_refused`. |
 | [A wiped seed that founds a cluster during a blackout keeps the true one from starting](seed_founds_while_its_cluster_is_off.md) |  |
 | [A log that was set aside with acknowledged changes is deleted when the next is set aside](set_aside_log_is_replaced_by_the_next.md) | Each keeps its room until an operator deletes it. |
+| [`SKIP` passed over a whole file whose lines end in CR](skip_passes_over_a_whole_file_of_cr_lines.md) |  |
 | [A start deleted whatever was in `DATA/scratch`](start_empties_the_scratch_folder.md) |  |
 | [A search path that was given at connection kept its capitals](startup_search_path_keeps_its_case.md) | Whoever relied on `SET search_path = 'a, b'`, or on capitals without quotes at connection, has to write what PostgreSQL wants. |
 | [A store that turned up in another folder was emptied, and two nodes could share one](store_is_judged_by_another_catalog.md) | One more small file, `store/cluster-id`. On a file system that cannot lock a folder, the store stays unlocked. |
@@ -233,6 +233,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [DuckDB read the key of a view of `COMPARE` as a float](duckdb_reads_a_compare_views_key_as_a_float.md) |  |
 | [After a capture's factor goes from 0.9 to 0.95, DuckDB reads a view of it ten times too large](duckdb_reads_a_view_ten_times_too_large.md) | A query on `pg_attribute` or `information_schema.columns` binds each such view that its user may see, and passes once over each capture's record. DuckDB reads a computed `numeric` as a `DOUBLE`, as it does from PostgreSQL, unless the query casts it. |
 | [DuckDB's `postgres_query` loses digits of a `numeric(p,s)` column](duckdb_reads_a_what_if_as_floats.md) |  |
+| [An emptied Parquet file gave fewer rows, unless its name ended in `.parquet`](emptied_parquet_file_of_another_name_gives_fewer_rows.md) |  |
 | [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
 | [Two keys of a `ROLLUP` become one if their parameters are equal](equal_parameters_merge_two_keys_of_a_rollup.md) | `SELECT s / $1 … GROUP BY ROLLUP (s / $2)` gets `42803` also when the two are equal, as in PostgreSQL. |
 | [A backslash in an array's unquoted member protected nothing](escape_in_an_array_is_lost.md) |  |
@@ -245,6 +246,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [A manifest that is put back after the upgrade from 0.2 swaps a capture's columns](file_put_back_after_a_migration_swaps_a_captures_columns.md) | A scenario that names a table whose manifest is missing during the upgrade needs `REFRESH SCENARIO`. |
 | [A filter above a window hides that window's error](filter_hides_a_windows_error.md) |  |
 | [A constant that fails in an aggregate's order raised no error under a filter that is never true](filter_hides_the_error_of_a_constant_order.md) | It [also failed](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, until that was mended. |
+| [A backslash at the very end of a text load turned a NULL into a value](final_backslash_hides_a_null.md) |  |
 | [A float parameter with a large range gave wrong answers, even with no scenario](float_parameter_range_is_clamped_wrongly.md) | Such a capture has a term for each float beyond the range too. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
 | [Some floats were printed with other digits than PostgreSQL's](floats_are_printed_with_other_digits.md) | A float is formatted twice and read back once. |
 | [`CREATE TABLE AS` gave another scale than PostgreSQL to a constant `CASE` in some subqueries](folded_case_loses_its_scale_on_the_way_up.md) | Forms that were right are refused too, such as a constant `CASE` in a view. |
@@ -266,6 +268,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [An `s3://` path with `#` or `?` loaded other objects than it named](hash_or_question_mark_loads_other_files.md) | `%20` in a path is no longer decoded: write the space. |
 | [A header in nearly the columns' words swapped them](header_in_other_words_swaps_columns.md) |  |
 | [`pg_table_is_visible` was true for a table that another hides](hidden_table_is_visible_in_pg_catalog.md) |  |
+| [A transactional Hive table that had only been inserted into gave each row twice](hive_table_of_deltas_is_loaded_twice.md) | Such a table is refused before any compaction too, as the manual always said. |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
 | [An Iceberg table that was moved from Hadoop's catalog to another goes on showing its old rows](iceberg_is_stale_after_a_move_to_another_catalog.md) | Up to two more files are read for each statement, and `version-hint.text`. |
 | [An Iceberg table goes on showing its old rows after `write.metadata.path` is set](iceberg_is_stale_after_its_metadata_path_is_set.md) | Two more listings for each statement, and one for each further folder of the table that is neither its data nor a partition, up to 32. |
@@ -277,6 +280,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [`INFER` loads the slot `2026-03-01 10:00-11:00` as an instant](infer_takes_a_time_slot_for_an_offset.md) | An instant west of Greenwich that is written with a space and without seconds is inferred as text. |
 | [`INFER` turned a text such as `2026-01-31 East` into an instant](infer_turns_a_date_and_a_word_into_a_moment.md) |  |
 | [An inferred scale rounded the next file](inferred_scale_rounds_later_files.md) |  |
+| [A daily load with `INFER` rounded a later file's fractions, and dropped its times and offsets](inferred_type_changes_a_later_files_values.md) | A load that is meant to round must leave `INFER` out. Values of another type than their column's are read twice. |
 | [A statement's question was asked at one point only, if its axis read the input through `what_if()`](inner_axis_hides_an_outer_input_of_its_name.md) |  |
 | [A sweep's statements took the values of an inner question's input](inner_question_takes_a_sweeps_input.md) | A copy of the statements for each question at each point. |
 | [After `ADD COLUMN`, a scenario's `INSERT` hid the errors of the new column's value](insert_drops_a_new_columns_errors.md) |  |
@@ -490,12 +494,14 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [Once a capture's tables were dropped, a subquery that no row asked for raised its error under a scenario](unasked_subquery_fails_without_its_tables.md) | A scenario or a relaxed query that truly fails, in a capture with a subquery that can, runs twice. |
 | [The files of a failed Databricks job were loaded](uncommitted_databricks_files_are_loaded.md) |  |
 | [A capture that a purge could not refresh forgets that its table was renamed](unpurged_capture_forgets_a_rename.md) | A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. On five busy nodes with four dropped tables, the median went from 0.8 to 2 ms, and with 950 tables from 1–3 to 6–16 ms, or 20 during commits. With two nodes paused just after a large commit, a first answer took 1.1 s in place of under 10 ms. |
+| [A marker that could not be looked at was taken for absent](unreadable_marker_brings_replaced_rows_back.md) |  |
 | [After the upgrade from 0.4, a view of a `COMPARE` shows the difference under the baseline's name](upgrade_from_0_4_shifts_a_compare_views_columns.md) |  |
 | [After the upgrade, a capture was rerun over a lake's pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder or a Delta table gets `WI001` too, until it is refreshed or accepted. |
 | [The upgrade from 0.4 shifts the columns of a `COMPARE` whose capture has a namesake in another schema](upgrade_shifts_a_compare_whose_capture_has_a_namesake.md) |  |
 | [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | Such a view is described once more for each statement. The migration cannot bind, so it also refuses a view whose keys are all texts. |
 | [The upgrade from 0.4 still shifts some lists of names over a `COMPARE`](upgrade_still_shifts_a_list_of_names_over_a_compare.md) |  |
 | [The upgrade gives a view over `what_if()` in a schema the columns of a namesake in `public`](upgrade_swaps_the_columns_of_a_view_over_what_if_in_a_schema.md) | An older call with such namesakes goes by the columns of each use, until its view is made again. |
+| [After the upgrade, a capture was rerun over instants that 0.4 had taken for local clocks](upgrade_trusts_a_pin_with_misread_timestamps.md) |  |
 | [An upload lost rows, quotes and digits](upload_is_typed_and_loaded_by_two_readers.md) | The page reads a file twice, and its libraries are 87 kB larger. A file that is not in UTF-8 or UTF-16 is refused, where its `COPY` could be given an `ENCODING`. |
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
@@ -531,11 +537,15 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [A lever was left out when its class was made wider, and a scenario was saved without it](workbench_leaves_out_a_lever.md) |  |
 | [After a refresh, a lever read "as is" while its value still applied](workbench_lever_hides_its_value.md) |  |
 | [A link showed other figures than its sender saw](workbench_link_keeps_the_readers_filter.md) |  |
+| [Under a filter on a figure, Side by side and Tornado showed a rise as the loss of everything](workbench_loses_filtered_rows_in_other_views.md) | Under such a filter, each of a view's scenarios is asked once more. |
+| [The workbench made one row of two, if a CSV had Spark's backslash before a quote](workbench_loses_rows_of_sparks_csv.md) |  |
 | [The workbench shows differences under "Values of", and a rise from a loss as a negative percentage](workbench_mislabels_figures.md) |  |
 | [The waterfall misnumbered statements, and a cell that vanished named none](workbench_misnames_the_statement_at_fault.md) |  |
+| [The workbench lost a Parquet file's instants, and a key that was pandas' index](workbench_misreads_parquet_of_pandas.md) | Arrow's INT96 without a zone is proposed as a `timestamptz` too. Its digits are the same. |
 | [A double click on Run ran an `INSERT` twice](workbench_runs_a_double_click_twice.md) |  |
 | [A sheet showed another version's values, and its entries passed to another column](workbench_sheet_shows_another_version.md) | While the capture is stale, a row that feeds no figure has no "now". |
 | [The workbench showed a difference of 0, or a total twice over](workbench_shows_no_difference_or_a_double_total.md) | Averages, extremes and aggregates that a join may repeat get no total. |
+| [The workbench stored the slot `10:00-11:00` as the instant 21:00](workbench_takes_a_time_slot_for_an_offset.md) |  |
 | [The workbench took an integer figure for a key](workbench_takes_an_integer_figure_for_a_key.md) |  |
 | [The workbench took a float for a key, and sorted floats as text](workbench_takes_floats_for_keys.md) |  |
 | [The workbench took revenue for a key when a year came after it](workbench_takes_revenue_for_a_key.md) |  |
@@ -677,6 +687,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [The files of a temporary table that was rolled back outlived a `PURGE`](purge_misses_a_rolled_back_temporary_copy.md) |  |
 | [After a catalog was restored from a backup, `PURGE` left the erased rows on the disks](purge_misses_files_after_a_restore.md) | A new key, `renounced`, which older versions pass over. A node with such files reads the catalog once more in each pass of repair. |
 | [Rows that were rolled back outlive a `PURGE` if they were written with a temporary table that remains](purge_misses_rolled_back_rows_beside_a_temporary_table.md) | The copying, for at most a fifth of a session's time, and the room for a second copy meanwhile. A session that never pauses, or keeps a cursor on a temporary table, is not swept. |
+| [A `PURGE` of a lake stored a deleted row's value again, as a bound](purge_of_a_lake_stores_the_erased_value_again.md) | A capture opens each such file, and is planned without its columns' ranges. |
 | [`PURGE` succeeded and left the erased rows, while another table had lost a list](purge_overlooks_a_lost_list.md) |  |
 | [`PURGE` fills a dropped user's capture with today's rows, for whomever she had granted it to](purge_refreshes_a_dropped_users_capture.md) | Such a capture needs `REASSIGN OWNED BY pg_dropped` to keep its grants through a purge. |
 | [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
@@ -905,6 +916,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [A hidden column of two types stops a table if a folder's name has it too](hidden_column_of_two_types_stops_a_table_if_a_folder_has_it.md) |  |
 | [An Iceberg table of format 1 cannot be read once a partition field has been dropped](iceberg_is_refused_after_a_partition_field_is_dropped.md) | The metadata's JSON is passed over once more. |
 | [An Iceberg table that is partitioned by a column such as "région" cannot be read](iceberg_is_refused_for_a_partition_with_an_accent.md) |  |
+| [Once PyIceberg had added a column with a default, no column could be read](iceberg_is_unreadable_after_a_column_with_a_default.md) |  |
 | [An Iceberg table that is partitioned by a `uuid` column cannot be read](iceberg_partitioned_by_a_uuid_is_refused.md) |  |
 | [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
 | [`INFER` refuses a NaN or an infinity if another file has the column as integers](infer_refuses_a_nan_beside_a_file_of_integers.md) | An external table has a `numeric` there, since later files may have larger integers, and fails on a NaN. It was refused altogether before. |
@@ -951,6 +963,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
 | [The Parquet file that `COPY … TO 'x.parquet.gz'` writes cannot be loaded](parquet_that_is_named_gz_cannot_be_read_back.md) |  |
 | [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) |  |
+| [A plain load from files conflicted with a `TRUNCATE`](plain_load_conflicts_with_a_truncate.md) | A stored byte for each file. |
 | [Two plain `COPY`s of one file conflict, if `NEW_FILES` has ever taken a file of that name](plain_loads_conflict_over_a_file_that_once_was_new.md) |  |
 | [A prepared query on `pg_catalog` failed if it had an alias of over 63 bytes](prepared_long_alias_on_pg_catalog_fails.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
@@ -986,6 +999,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [`SEEK` failed at a value that it had passed over](seek_fails_at_a_value_that_it_passed_over.md) |  |
 | [`SEEK` refused a median, or any other float](seek_refuses_a_median.md) |  |
 | [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
+| [`SET SCHEMA` to a table's own schema got `42P07`](set_schema_refuses_the_tables_own.md) |  |
 | [A division that an `OR`'s branches share was tested before their guards](shared_division_leaves_its_guard_behind_in_the_or.md) | `(8 / k = 2 AND k = 4) OR (8 / k = 2 AND k = 5)` fails on a `k` of 0, as in version 0.4. PostgreSQL answers. |
 | [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
@@ -1017,6 +1031,7 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 | [`statement_timeout` counted the client's time between two fetches](timeout_runs_while_a_portal_rests.md) |  |
 | [`unreachable_timeout` was ignored if it was set in the course of a transaction](timeout_set_in_a_transaction_is_ignored.md) |  |
 | [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | As in PostgreSQL, `IST` is Israel's time and `CST` is Chicago's. |
+| [Two broken checkpoints stop a Delta table](two_broken_checkpoints_stop_a_delta_table.md) | A log that cannot be read for another reason is tried up to nine times. |
 | [A capture that an older version made without a fence was refused once its tables were gone](unfenced_capture_is_refused.md) | While its tables are there, its scenarios are rerun until it is refreshed. From its terms, a scenario may fail on a row that the join drops, as it did before. |
 | [A capture of version 0.2 with an IN behind a guard was refused once its tables were gone](unguarded_capture_of_0_2_is_refused.md) | From its terms, a scenario may fail on a row that the guard turns away, as it did in 0.2. |
 | [A constant failed in a filtered aggregate that PostgreSQL drops](unneeded_aggregate_fails_on_a_constant.md) | Each aggregate's argument is folded once more while it is bound. |
@@ -1062,4 +1077,5 @@ Each has a page: how it showed, its cause, its fix and its test. 971 are mended,
 
 | Bug | What the fix costs |
 |---|---|
+| [The fuzzer's judge reports a right answer at seed 21300152](fuzzers_judge_takes_an_unused_views_table_for_captured.md) |  |
 | [The test of dying relays can end before one of them has shards again](test_of_relays_races_a_nodes_return.md) |  |

@@ -118,11 +118,12 @@ impl Columns {
         if self.all.iter().all(|it| it.stored_names.is_empty()) && fields.iter().all(|field| field.id.is_none()) {
             return refuse("cannot be found, since the file has no field ids and the table no name mapping");
         }
+        let drops_zone = |stored| self.table.is_empty() && (stored, *ty) == (Type::Timestamptz, Type::Timestamp);
         match self.candidates(position, fields)[..] {
             [] => Ok(Place::Constant(default.clone())),
             [field] => match (&fields[field].ty, &fields[field].read_as) {
                 (Ok(None), _) => Ok(Place::Constant(Value::Null)),
-                (Ok(Some(stored)), _) if is_lossless(*stored, *ty) => Ok(Place::Stored(field)),
+                (Ok(Some(stored)), _) if is_lossless(*stored, *ty) && !drops_zone(*stored) => Ok(Place::Stored(field)),
                 // Not every writer marks them.
                 (_, DataType::FixedSizeBinary(16)) if *ty == Type::Uuid => Ok(Place::Stored(field)),
                 // A folder's types are taken from its files, so these were pinned by a program that read them otherwise.
@@ -151,9 +152,11 @@ mod tests {
 
     #[test]
     fn a_column_that_was_pinned_with_another_type_has_a_remedy() {
-        let pinned = Columns { table: String::new(), all: vec![LakeColumn::named("month", Type::Int8)] };
-        let (ty, read_as) = (Ok(Some(Type::Text)), DataType::Int64);
-        let period = StoredField { name: "month".into(), id: None, ty, read_as, is_stored: true };
-        assert!(pinned.place_in(0, &[period]).is_err_and(|it| it.code == Code::UNDECLARED && it.hint.is_some()));
+        for (taken_for, stored) in [(Type::Int8, Type::Text), (Type::Timestamp, Type::Timestamptz)] {
+            let pinned = Columns { table: String::new(), all: vec![LakeColumn::named("month", taken_for)] };
+            let (ty, read_as) = (Ok(Some(stored)), DataType::Int64);
+            let field = StoredField { name: "month".into(), id: None, ty, read_as, is_stored: true };
+            assert!(pinned.place_in(0, &[field]).is_err_and(|it| it.code == Code::UNDECLARED && it.hint.is_some()));
+        }
     }
 }

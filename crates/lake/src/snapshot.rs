@@ -198,6 +198,16 @@ impl Snapshot {
         self.with_files(self.data_files().map(|file| DataFile { bounds: vec![], ..DataFile::clone(file) }))
     }
 
+    /// The same rows, with no bound that may be the value of a deleted one.
+    pub fn without_deleted_values(&self) -> Snapshot {
+        self.with_files(self.data_files().cloned().map(|mut file| {
+            if file.deleted.is_some() {
+                Arc::make_mut(&mut file).bounds.iter_mut().for_each(|(range, _)| *range = None);
+            }
+            file
+        }))
+    }
+
     /// The same, held for good to the versions that its files have now. A table's metadata names none.
     pub async fn settled(&self, stores: &Stores) -> Result<Snapshot> {
         let settled = |file: Arc<DataFile>| async move {

@@ -60,6 +60,7 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
         has_column_list: !copy.columns.is_empty(),
         skips_bad_rows: options.skips_bad_rows,
         fills_missing: options.fills_missing,
+        keeps_values: copy.infers(),
     };
     if call.is_autocommit {
         call.transaction.narrow_to(&[&copy.table.text]);

@@ -31,6 +31,8 @@ pub(crate) struct Rules {
     pub has_column_list: bool,
     pub skips_bad_rows: bool,
     pub fills_missing: bool,
+    /// Whether a value that its column would round or cut off is refused.
+    pub keeps_values: bool,
 }
 
 impl Rules {
@@ -39,6 +41,7 @@ impl Rules {
         has_column_list: false,
         skips_bad_rows: false,
         fills_missing: false,
+        keeps_values: false,
     };
 }
 
@@ -126,7 +129,12 @@ impl Target {
         move |foreign| {
             let values = |given: usize, rows: Range<usize>| {
                 let array = foreign.column(places[given]).slice(rows.start, rows.len());
-                Vector::from_foreign_in(&array, self.table.columns[self.positions[given]].ty, self.rules.date_order)
+                let (ty, order) = (self.table.columns[self.positions[given]].ty, self.rules.date_order);
+                let read = Vector::from_foreign_in(&array, ty, order)?;
+                if self.rules.keeps_values {
+                    crate::kept::check_foreign(&array, &read, order)?;
+                }
+                Ok(read)
             };
             let batch =
                 self.whole_rows(foreign.num_rows(), values, |row| format!("{origin}, row {}", rows_before + row + 1));

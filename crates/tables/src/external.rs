@@ -226,7 +226,10 @@ impl Found {
     /// The same rows, fit to be pinned. An external table's are held to the versions that its files have now.
     pub async fn to_be_pinned(self, lakes: &Lakes) -> Result<Found> {
         let Some(external) = self.entry.external().filter(|external| !external.is_pinned) else { return Ok(self) };
-        let mut snapshot = external.snapshot()?.settled(&lakes.stores).await?;
+        let mut snapshot = external.snapshot()?.settled(&lakes.stores).await?.without_deleted_values();
+        let relation = &self.entry.relations[0];
+        let mut statistics = relation.statistics.clone();
+        statistics.columns.iter_mut().zip(snapshot.statistics()).for_each(|(column, left)| column.range = left.range);
         if snapshot.size_bytes() > PIN_WITH_BOUNDS_BYTES_MAX {
             snapshot = snapshot.without_bounds();
         }
@@ -234,8 +237,7 @@ impl Found {
             let message = format!("\"{}\" has too many files or deleted rows to be captured", self.entry.table.name);
             return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Compact it, or raise --memory-mib."));
         }
-        let relation = &self.entry.relations[0];
-        Ok(self.with_relation(relation.with_snapshot(snapshot, relation.statistics.clone())))
+        Ok(self.with_relation(relation.with_snapshot(snapshot, statistics)))
     }
 
     /// The same rows. If they are an external table's, the values in the columns at these positions are counted in a sample.

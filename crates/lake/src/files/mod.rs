@@ -116,6 +116,8 @@ pub(crate) struct Listing {
     pub notices: Vec<String>,
     /// The key of a file that was left out only for being empty.
     pub unfinished: Option<String>,
+    /// That of an empty file which is named as the data are. Of texts, it is one without rows.
+    empty_like_data: Option<String>,
     /// That of the first which was left out, and is neither a marker nor a checksum.
     pub passed_over: Option<String>,
 }
@@ -127,23 +129,28 @@ impl Stores {
     }
 
     /// One file, or those that are under a folder or match a pattern, by name. Also gives the notices that are due.
-    pub async fn list(&self, path: &str) -> Result<(Vec<File>, Vec<String>)> {
-        self.listing(path).await.map(|listing| (listing.files, listing.notices))
+    pub async fn list(&self, path: &str, is_parquet: bool) -> Result<(Vec<File>, Vec<String>)> {
+        self.listing(path, is_parquet).await.map(|listing| (listing.files, listing.notices))
     }
 
-    pub(crate) async fn listing(&self, path: &str) -> Result<Listing> {
+    pub(crate) async fn listing(&self, path: &str, is_parquet: bool) -> Result<Listing> {
         let ((folder, glob), bucket) = (Glob::split(path)?, bucket_of(path)?);
-        let Listing { mut files, markers, mut notices, unfinished, passed_over } = match on_s3(folder)? {
-            Some((bucket, key)) => Bucket::new(self, bucket)?.list(key, glob).await?,
-            None => local::list(self, folder, glob).await?,
-        };
+        let Listing { mut files, markers, mut notices, mut unfinished, empty_like_data, passed_over } =
+            match on_s3(folder)? {
+                Some((bucket, key)) => Bucket::new(self, bucket)?.list(key, glob).await?,
+                None => local::list(self, folder, glob).await?,
+            };
         in_order(&mut files);
         notices.splice(..0, commits::keep_committed(self, bucket, &mut files, &markers).await?);
         if files.is_empty() {
             let error = Error::new(NO_SUCH_FILE, format!("there are no files at \"{path}\""));
             return Err(Error { hint: notices.into_iter().next(), ..error });
         }
-        Ok(Listing { files, markers, notices, unfinished, passed_over })
+        if let Some(key) = empty_like_data.as_ref().filter(|_| is_parquet) {
+            notices.push(format!("empty files are not loaded, such as \"{}\"", path_of(bucket, key)));
+            unfinished.get_or_insert(key.clone());
+        }
+        Ok(Listing { files, markers, notices, unfinished, empty_like_data, passed_over })
     }
 
     /// By name, the files directly in a folder whose names are wanted, whether or not they look like data.

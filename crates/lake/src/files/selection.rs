@@ -48,6 +48,8 @@ pub(super) struct Selection {
     left_out: Vec<String>,
     left_out_count: usize,
     empty: BTreeSet<String>,
+    /// Empty, under a name that does not tell whether it should be.
+    maybe_texts: Vec<File>,
     passed_over: Option<String>,
 }
 
@@ -63,6 +65,7 @@ impl Selection {
             left_out: vec![],
             left_out_count: 0,
             empty: BTreeSet::new(),
+            maybe_texts: vec![],
             passed_over: None,
         }
     }
@@ -84,8 +87,13 @@ impl Selection {
             self.markers.push(file.clone());
             self.check_count()?;
         }
-        let is_empty_text = file.bytes == 0 && !is_never_empty(below);
-        if is_empty_text || !is_named {
+        if !is_named {
+            return Ok(false);
+        }
+        if file.bytes == 0 && !is_never_empty(below) {
+            if !self.is_no_data(below) && self.maybe_texts.len() < MAX_FILES {
+                self.maybe_texts.push(file);
+            }
             return Ok(false);
         }
         if file.bytes == 0 || self.is_no_data(below) {
@@ -108,11 +116,14 @@ impl Selection {
         Ok(())
     }
 
-    /// Fails unless what could not be looked at is sure to hold nothing that the path names.
+    /// Fails unless what could not be looked at is sure to hold nothing that the path names, and to say nothing of that.
     pub fn add_unreadable(&self, key: &str, cause: Error) -> Result<()> {
         let below = self.below(key);
         let may_be_named = self.glob.as_ref().is_none_or(|glob| glob.may_cover(below));
-        if may_be_named && !self.is_no_data(below) { Err(cause) } else { Ok(()) }
+        let (folder, name) = below.split_at(below.rfind('/').map_or(0, |slash| slash + 1));
+        let may_tell = (commits::is_marker(name) || table_folders::may_be_metadata(key))
+            && self.glob.as_ref().is_none_or(|glob| glob.may_cover(folder));
+        if may_tell || (may_be_named && !self.is_no_data(below)) { Err(cause) } else { Ok(()) }
     }
 
     /// For a pipe, a socket or a device.
@@ -166,6 +177,11 @@ impl Selection {
         let is_folder =
             |key: &str| files.iter().any(|file| file.key.strip_prefix(key).is_some_and(|rest| rest.starts_with('/')));
         self.empty.retain(|key| !is_folder(key));
+        // Without an ending, only its length tells Hive's `000001_0` from a marker such as `READY`.
+        let kind = |file: &File| ending(file).ok_or(file.name().len());
+        let kinds: BTreeSet<_> = files.iter().map(kind).collect();
+        let like_data = self.maybe_texts.iter().filter(|file| kinds.contains(&kind(file))).map(|file| &file.key);
+        let empty_like_data = like_data.sorted().find(|key| !is_folder(key)).cloned();
         let names = some_names(self.left_out.iter().map(String::as_str), self.left_out_count);
         let notice = names.map(|names| format!("not taken for data, and not loaded: {names}"));
         Ok(Listing {
@@ -173,6 +189,7 @@ impl Selection {
             markers: self.markers,
             notices: notice.into_iter().collect(),
             unfinished: self.empty.pop_first(),
+            empty_like_data,
             passed_over: self.passed_over,
         })
     }

@@ -48,9 +48,15 @@ pub(super) fn table_of(key: &str) -> Option<(String, Error)> {
     None
 }
 
-/// `base_0000005` takes the place of the folders before it, and `delete_delta_0000006_0000006` takes rows from them.
+/// Whether it is a lake table's metadata, or has the name of the folder of that.
+pub(super) fn may_be_metadata(key: &str) -> bool {
+    table_of(key).is_some() || FORMATS.iter().any(|format| key.rsplit('/').next() == Some(format.metadata_folder))
+}
+
+/// `base_0000005` or `delta_0000001_0000005` takes the place of the folders before it, and
+/// `delete_delta_0000006_0000006` takes rows from them.
 fn is_of_hive_transaction(folder: &str) -> bool {
-    let rest = folder.strip_prefix("base_").or(folder.strip_prefix("delete_delta_"));
+    let rest = ["base_", "delta_", "delete_delta_"].iter().find_map(|kind| folder.strip_prefix(kind));
     rest.and_then(|rest| rest.split('_').next())
         .is_some_and(|id| id.len() == 7 && id.bytes().all(|byte| byte.is_ascii_digit()))
 }

@@ -40,7 +40,7 @@ pub(crate) type Outlines = HashMap<Object, Arc<Outline>>;
 impl State {
     pub(super) async fn of(stores: &Stores, location: &Location) -> Result<State> {
         let (Listing { files, notices, unfinished, passed_over, .. }, bucket) =
-            (stores.listing(&location.path).await?, bucket_of(&location.path)?);
+            (stores.listing(&location.path, true).await?, bucket_of(&location.path)?);
         // A load tells of it once. A table would go on giving fewer rows to those who were never told.
         if let Some(key) = unfinished {
             return Err(Error::new(NO_SUCH_FILE, format!("file {} is empty", path_of(bucket, &key)))

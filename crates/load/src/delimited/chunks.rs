@@ -1,9 +1,9 @@
 //! Cutting a text into whole records.
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use exact::{Code, Error, Result};
 use futures::TryStreamExt;
-use memchr::{memchr, memchr_iter};
+use memchr::{memchr_iter, memchr2};
 
 use super::decoding::Pieces;
 use super::dialect::{Dialect, END_MARKER};
@@ -28,18 +28,25 @@ pub(super) struct Splitter {
 }
 
 impl Splitter {
-    /// Learns how the lines end, and passes over so many.
+    /// Passes over so many lines, each of which may end in any way, and learns how the others end.
     pub async fn start(text: Pieces, dialect: Dialect, skipped_lines: u64) -> Result<Splitter> {
         let mut splitter = Splitter { text: Some(text), dialect, pending: BytesMut::new(), next_line: 1 };
         splitter.fill().await?;
-        splitter.dialect.take_line_end_of(&splitter.pending);
         while splitter.next_line <= skipped_lines {
-            match memchr(splitter.dialect.line_end, &splitter.pending) {
-                Some(end) => drop(splitter.cut(end + 1)),
+            match memchr2(b'\n', b'\r', &splitter.pending) {
+                Some(end) => {
+                    let end_bytes = if splitter.pending[end..].starts_with(b"\r\n") { 2 } else { 1 };
+                    splitter.pending.advance(end + end_bytes);
+                    splitter.next_line += 1;
+                }
                 None if splitter.text.is_some() => splitter.fill().await?,
                 None => return Ok(Splitter { pending: BytesMut::new(), ..splitter }),
             }
         }
+        if splitter.pending.len() < CHUNK_BYTES {
+            splitter.fill().await?;
+        }
+        splitter.dialect.take_line_end_of(&splitter.pending);
         Ok(splitter)
     }
 

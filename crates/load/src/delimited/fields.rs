@@ -113,6 +113,7 @@ impl<'a> Reader<'a> {
                 [byte, ..] if *byte == self.dialect.line_end => (1, true),
                 [b'\r', b'\n', ..] => (2, true),
                 [] => (0, true),
+                [b'\\'] if self.dialect.quoting.is_none() => (1, true),
                 [byte @ (b'\r' | b'\n'), ..] => return Err(stray_line_end(*byte)),
                 _ => {
                     if !std::mem::replace(&mut escaped, true) {
@@ -174,7 +175,7 @@ impl<'a> Reader<'a> {
             digits.fold((0, 0), |(value, len), digit| ((u32::from(value) * radix + digit) as u8, len + 1))
         };
         let (byte, len) = match rest {
-            [] => return Ok(()),
+            [] => unreachable!("a final backslash ends its field"),
             [b'.', ..] => return Err(malformed("end-of-copy marker is not alone on its line")),
             [b'0'..=b'7', ..] => number(rest, 8, 3),
             [b'x', digit, ..] if digit.is_ascii_hexdigit() => {

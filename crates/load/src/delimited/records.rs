@@ -1,7 +1,7 @@
 //! From a chunk of text to a table's rows.
 
 use arrow::buffer::BooleanBuffer;
-use exact::{Builder, Code, Error, Result};
+use exact::{Builder, Code, DateOrder, Error, Result};
 use itertools::Itertools;
 use language::{CopyOptions, TableColumn};
 use term_executor::Batch;
@@ -31,6 +31,8 @@ struct Slot<'a> {
     force_null: bool,
     force_not_null: bool,
     has_decimal_comma: bool,
+    /// Present if no value may be changed.
+    kept_in: Option<DateOrder>,
 }
 
 impl Layout {
@@ -94,6 +96,7 @@ impl Layout {
             force_null: self.options.force_null.has(&column.name),
             force_not_null: self.options.force_not_null.has(&column.name),
             has_decimal_comma: self.options.has_decimal_comma && (column.ty.is_number() || column.ty.is_float()),
+            kept_in: target.rules.keeps_values.then_some(target.rules.date_order),
         }
     }
 
@@ -152,7 +155,7 @@ impl Layout {
             if (raw == null && !slot.force_not_null) || (field.escaped && slot.force_null && value == null) {
                 slot.builder.push_null();
             } else if let Err(error) =
-                if slot.has_decimal_comma { slot.push_with_comma(value) } else { slot.builder.push(value) }
+                if slot.has_decimal_comma { slot.push_with_comma(value) } else { slot.push(value) }
             {
                 let fault =
                     Fault::in_column(diagnosis::of_value(error, value, field.escaped, slot.column.ty), slot.column);
@@ -185,6 +188,12 @@ impl Layout {
 }
 
 impl Slot<'_> {
+    #[inline]
+    fn push(&mut self, value: &[u8]) -> Result<()> {
+        self.builder.push(value)?;
+        self.kept_in.map_or(Ok(()), |order| crate::kept::check_text(value, self.column.ty, order))
+    }
+
     /// A point would then part thousands, or be a mistake.
     fn push_with_comma(&mut self, value: &[u8]) -> Result<()> {
         if value.contains(&b'.') {
@@ -192,6 +201,6 @@ impl Slot<'_> {
                 format!("\"{}\" has a point, and the decimal separator is a comma", String::from_utf8_lossy(value));
             return Err(Error::new(Code::BAD_TEXT, message).with_hint("Save the numbers without thousands separators."));
         }
-        self.builder.push(&value.iter().map(|&byte| if byte == b',' { b'.' } else { byte }).collect_vec())
+        self.push(&value.iter().map(|&byte| if byte == b',' { b'.' } else { byte }).collect_vec())
     }
 }

@@ -37,7 +37,7 @@ pub(crate) struct Files {
 impl Files {
     /// One file, or those that are under a folder or match a pattern. Also gives the notices that are due.
     pub async fn list(loader: &Loader, path: &str, options: &CopyOptions) -> Result<(Files, Vec<String>)> {
-        let (files, notices) = loader.stores().list(path).await?;
+        let (files, notices) = loader.stores().list(path, options.format == Format::Parquet).await?;
         Ok((Files { bucket: bucket_of(path)?.map(str::to_owned), options: options.clone(), files }, notices))
     }
 

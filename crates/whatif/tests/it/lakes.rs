@@ -24,7 +24,9 @@ fn run(nodes: usize, tests: &[&str]) {
         ("LAKE_FOLDER", folder.to_str().unwrap()),
     ];
     for node in 0..nodes {
-        service.set_flag(node, "--import-folder", folder.to_str().unwrap());
+        for flag in ["--import-folder", "--backup-folder"] {
+            service.set_flag(node, flag, folder.to_str().unwrap());
+        }
         service.restart_with(node, &environment).unwrap();
         await_health(&service, node).unwrap();
     }

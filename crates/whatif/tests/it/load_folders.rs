@@ -48,6 +48,10 @@ fn a_pattern_is_refused_only_if_it_names_a_lake_tables_files() {
     assert_eq!(node.copy("FROM '~/d/*.csv'"), "1");
     assert_says(node.copy("FROM '~/d/**/*.csv'"), &["0A000", "Delta"]);
     assert_says(node.copy("FROM '~/hive'"), &["0A000", "Hive"]);
+    node.write("inserted/delta_0000001_0000002_v0000007/0", "1\n");
+    assert_says(node.copy("FROM '~/inserted'"), &["0A000", "Hive"]);
+    node.write("daily/delta_20260301/0", "1\n");
+    assert_eq!(node.copy("FROM '~/daily'"), "1");
 }
 
 #[test]
@@ -78,4 +82,19 @@ fn a_file_that_links_lead_to_is_new_only_once() {
     ["current", "latest"].iter().for_each(|link| std::os::unix::fs::symlink("2026-03", exports.join(link)).unwrap());
     assert_eq!(node.copy("FROM '~/exports' (FORMAT csv, NEW_FILES)"), "100");
     assert_eq!(node.copy("FROM '~/exports/*t*' (FORMAT csv, NEW_FILES)"), "100");
+}
+
+#[test]
+fn a_marker_that_cannot_be_looked_at_is_not_taken_for_absent() {
+    let mut node = Loading::start("n int");
+    node.write("d/a.csv", "1\n");
+    for (name, matters) in [("_committed_2", true), (".hoodie", true), ("_SUCCESS", false), (".Trash", false)] {
+        let link = node.service.folder().join("import/d").join(name);
+        std::os::unix::fs::symlink(name, &link).unwrap();
+        for path in ["d", "d/*.csv"] {
+            let said = node.copy(&format!("FROM '~/{path}'"));
+            assert!(if matters { said.contains(name) } else { said == "1" }, "{name} beside {path}: {said}");
+        }
+        std::fs::remove_file(link).unwrap();
+    }
 }

@@ -53,6 +53,32 @@ fn an_inferred_column_rounds_nothing_in_a_later_file() {
 }
 
 #[test]
+fn a_later_value_that_an_inferred_type_would_change_is_refused() {
+    let mut node = Loading::start("n int");
+    let cases = [
+        ("parquet", ["10", "20::float8", "9.5::float8"]),
+        ("parquet", ["19.9::numeric(3,1)", "9.90::numeric(4,2)", "9.99::numeric(4,2)"]),
+        ("parquet", ["0.5::real", "'NaN'::float8", "0.1::float8"]),
+        ("parquet", ["0.5::float8", "0.1::numeric(2,1)", "9007199254740993"]),
+        ("parquet", ["date '2026-03-01'", "timestamp '2026-03-02'", "timestamp '2026-03-02 10:30'"]),
+        ("csv", ["'2026-03-01'", "'2026-03-02 00:00'", "'2026-03-02 10:30'"]),
+        ("csv", ["'2026-03-01 10:00'", "'2026-03-02 10:00Z'", "'2026-03-02 10:00+02'"]),
+        ("csv", ["75001", "0", "'01067'"]),
+    ];
+    for (case, (format, values)) in cases.into_iter().enumerate() {
+        let load = |options| format!("COPY u{case} FROM '~/{case}-*' (FORMAT {format}, NEW_FILES{options})");
+        let count = format!("SELECT count(*) FROM u{case}");
+        let [first, kept, changed] = [0, 1, 2].map(|day| {
+            node.run(&format!("COPY (SELECT {} AS x) TO '~/{case}-{day}' (FORMAT {format})", values[day]));
+            node.run(&format!("{}; {count}", load(", INFER")))
+        });
+        assert_eq!([first, kept], ["1", "2"], "{values:?}");
+        assert_says(changed, &["42804", "would change a value"]);
+        assert_eq!(node.run(&format!("{}; {count}", load(""))), "3", "{values:?}");
+    }
+}
+
+#[test]
 fn a_slot_is_no_instant_and_two_spellings_of_a_folder_are_two_values() {
     let mut node = Loading::start("unused integer");
     node.write("slots/app=1.1/a.csv", "2026-03-01 10:00-11:00,2026-03-01 10:00:00-11:00\n");

@@ -152,3 +152,14 @@ fn quotes_that_backslashes_escape_are_not_misread() {
     assert_eq!(node.load(r#""C:\",1"#, "FORMAT csv"), r"C:\|1");
     assert_eq!(node.load(r#""a\""b",1"#, "FORMAT csv"), r#"a\"b|1"#);
 }
+
+#[test]
+fn a_skipped_title_says_nothing_of_how_the_rows_end() {
+    let mut node = Loading::start("n int");
+    let ends = ["\n", "\r\n", "\r"];
+    for (title, first, later) in itertools::iproduct!(["Screens", "24\" screens"], ends, ends) {
+        let text = format!("{title}{first}1{later}2{later}");
+        node.write("file", &text);
+        assert_eq!(node.copy("FROM '~/file' (FORMAT csv, SKIP 1)"), "1 2", "{text:?}");
+    }
+}

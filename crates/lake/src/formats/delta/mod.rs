@@ -31,6 +31,9 @@ use crate::statistics::spanning;
 /// How many threads may be in the kernel at once.
 static IN_KERNEL: Semaphore = Semaphore::const_new(16);
 
+/// How many of a log's last checkpoints may be broken. Any other fault costs as many tries.
+const BROKEN_CHECKPOINTS_MAX: usize = 8;
+
 pub(crate) struct State {
     /// The commits and the checkpoints.
     log: Vec<File>,
@@ -67,18 +70,28 @@ impl State {
     ) -> Result<Contents> {
         let (root, version) = (url_of(location)?, version_of(self.last.name()).expect("it was listed for that"));
         let replay = |log: Vec<File>| {
+            let has_first_commit =
+                log.iter().any(|file| version_of(file.name()) == Some(0) && checkpoint_of(file).is_none());
             let (engine, url) = (engine::over(stores.clone(), &root, log), root.clone());
             in_kernel(location, move || {
                 let snapshot = delta_kernel::Snapshot::builder_for(url).at_version(version).build(&engine)?;
+                // The kernel passes over a checkpoint that lacks a part.
+                if snapshot.log_segment().checkpoint_version.is_none() && !has_first_commit {
+                    return Err(KernelError::generic("its log has neither its first commit nor a whole checkpoint"));
+                }
                 Ok((columns(&snapshot), files(&snapshot, &engine)?))
             })
         };
-        let shorter = without_last_checkpoint(&self.log, version);
-        let ((contents, partitionings), files) = match (replay(self.log).await, shorter) {
-            // Its writer may be at work, or may have died.
-            (Err(error), Some(shorter)) => replay(shorter).await.map_err(|_| error)?,
-            (replayed, _) => replayed?,
-        };
+        let (mut replayed, mut log) = (replay(self.log.clone()).await, self.log);
+        // A checkpoint's writer may be at work, or may have died.
+        for _ in 0..BROKEN_CHECKPOINTS_MAX {
+            let Some(shorter) = replayed.is_err().then(|| without_last_checkpoint(&log, version)).flatten() else {
+                break;
+            };
+            log = shorter;
+            replayed = replay(log.clone()).await.or(replayed);
+        }
+        let ((contents, partitionings), files) = replayed?;
         location.check_file_count(files.len())?;
         let columns = &contents.columns;
         let earlier = earlier.map(|earlier| &earlier.snapshot).filter(|earlier| *earlier.columns == *columns);
@@ -109,13 +122,16 @@ impl State {
 
 /// Absent unless the rest has every commit that the checkpoint stands for.
 fn without_last_checkpoint(log: &[File], version: u64) -> Option<Vec<File>> {
-    let checkpoint = |file: &File| version_of(file.name()).filter(|_| file.name().contains(".checkpoint."));
-    let last = log.iter().filter_map(checkpoint).max()?;
-    let rest = log.iter().filter(|file| checkpoint(file) != Some(last)).cloned().collect_vec();
-    let whole = rest.iter().filter(|file| file.name().ends_with(".checkpoint.parquet") && file.bytes > 0);
-    let first = whole.filter_map(checkpoint).max().map_or(0, |earlier| earlier + 1);
-    let commits = rest.iter().filter(|file| checkpoint(file).is_none() && version_of(file.name()) >= Some(first));
+    let last = log.iter().filter_map(checkpoint_of).max()?;
+    let rest = log.iter().filter(|file| checkpoint_of(file) != Some(last)).cloned().collect_vec();
+    let first = rest.iter().filter_map(checkpoint_of).max().map_or(0, |earlier| earlier + 1);
+    let commits = rest.iter().filter(|file| checkpoint_of(file).is_none() && version_of(file.name()) >= Some(first));
     (commits.count() as u64 > version - first).then_some(rest)
+}
+
+/// The version, if the file is a checkpoint or a part of one.
+fn checkpoint_of(file: &File) -> Option<u64> {
+    version_of(file.name()).filter(|_| file.name().contains(".checkpoint."))
 }
 
 /// Of `00000000000000000012.json`, or of a checkpoint.

@@ -17,7 +17,7 @@ use iceberg::spec::TableMetadata;
 use language::string_literal;
 
 use super::manifests::object_at;
-use super::{UnknownColumns, decoded, metadata_in};
+use super::{Fields, decoded, metadata_in};
 use crate::files::{File, NO_SUCH_FILE, Stores, path_of};
 use crate::formats::{Location, child};
 use crate::snapshot::Object;
@@ -32,7 +32,7 @@ const FOLDERS_SEARCHED_MAX: usize = 32;
 pub(super) struct Metadata {
     object: Object,
     pub table: TableMetadata,
-    pub unknown_columns: UnknownColumns,
+    pub fields: Fields,
 }
 
 /// How a file is numbered.
@@ -69,8 +69,8 @@ struct Search<'a> {
 impl Search<'_> {
     async fn read(&self, file: &File) -> Result<Metadata> {
         let object = Object { bucket: self.bucket.map(str::to_owned), file: file.clone() };
-        let (table, unknown_columns) = decoded(self.stores, &object, metadata_in).await?;
-        Ok(Metadata { object, table, unknown_columns })
+        let (table, fields) = decoded(self.stores, &object, metadata_in).await?;
+        Ok(Metadata { object, table, fields })
     }
 
     async fn latest_in(&self, folder: &str, may_guess: bool) -> Result<Metadata> {

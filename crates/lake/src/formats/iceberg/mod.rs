@@ -13,7 +13,7 @@ use std::io::Read;
 
 use exact::{Error, Result};
 use futures::TryStreamExt;
-use iceberg::spec::{NameMapping, TableMetadata, TableProperties};
+use iceberg::spec::{NameMapping, NestedField, TableMetadata, TableProperties};
 use roaring::RoaringTreemap;
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -29,20 +29,25 @@ use crate::snapshot::Object;
 /// A file of metadata is read whole.
 const METADATA_BYTES_MAX: u64 = 256 << 20;
 
-/// The name and the type of each column whose type the library lacks.
-type UnknownColumns = Vec<(String, String)>;
+/// Those of a table's current schema.
+#[derive(Default)]
+struct Fields {
+    known: Vec<NestedField>,
+    /// The name and the type of each column whose type the library lacks.
+    unknown: Vec<(String, String)>,
+}
 
 pub(crate) struct State {
     metadata: TableMetadata,
-    unknown_columns: UnknownColumns,
+    fields: Fields,
     /// The name of its file, if that is only guessed to be current.
     pub(super) guess: Option<String>,
 }
 
 impl State {
     pub(super) async fn of(stores: &Stores, location: &Location) -> Result<State> {
-        let (current::Metadata { table, unknown_columns, .. }, guess) = current::find(stores, location).await?;
-        Ok(State { metadata: table, unknown_columns, guess })
+        let (current::Metadata { table, fields, .. }, guess) = current::find(stores, location).await?;
+        Ok(State { metadata: table, fields, guess })
     }
 
     pub(super) fn identity(&self) -> String {
@@ -83,8 +88,8 @@ impl State {
         let mapping = mapping.map_err(|cause| location.refusal(format_args!("its name mapping is wrong: {cause}")))?;
         let mut contents = Contents::default();
         contents.columns.table = self.metadata.uuid().to_string();
-        self.unknown_columns.iter().for_each(|(name, ty)| contents.leave_out(name, ty));
-        for field in self.metadata.current_schema().as_struct().fields() {
+        self.fields.unknown.iter().for_each(|(name, ty)| contents.leave_out(name, ty));
+        for field in &self.fields.known {
             let Some((own, ty)) = field.field_type.as_primitive_type().and_then(|own| Some((own, type_of(own)?)))
             else {
                 contents.leave_out(&field.name, &field.field_type);
@@ -123,8 +128,8 @@ async fn decoded<T, E: std::fmt::Display>(
 }
 
 /// Without its partitionings and orders. Each manifest has its own, and the library holds a table's to the rules for making
-/// new ones, which a field that has been dropped does not meet.
-fn metadata_in(stored: &[u8]) -> std::io::Result<(TableMetadata, UnknownColumns)> {
+/// new ones, which a field that has been dropped does not meet. So it does its schemas, which PyIceberg's defaults do not meet.
+fn metadata_in(stored: &[u8]) -> std::io::Result<(TableMetadata, Fields)> {
     const PLAIN: &str = r#"{"partition-spec": [], "partition-specs": [{"spec-id": 0, "fields": []}], "default-spec-id": 0,
         "sort-orders": [{"order-id": 0, "fields": []}], "default-sort-order-id": 0}"#;
     let mut json = vec![];
@@ -135,22 +140,26 @@ fn metadata_in(stored: &[u8]) -> std::io::Result<(TableMetadata, UnknownColumns)
     parts.append(&mut serde_json::from_str(PLAIN)?);
     let part = |name: &str| parts.get(name).map_or(Ok(Json::Null), |part| serde_json::from_str(part.get()));
     let (mut only, mut all, current) = (part("schema")?, part("schemas")?, part("current-schema-id")?);
-    let mut unknown_columns = take_unknown_columns(&mut only);
-    for schema in all.as_array_mut().into_iter().flatten() {
-        let unknown = take_unknown_columns(schema);
-        if schema["schema-id"] == current {
-            unknown_columns = unknown;
+    let listed = all.as_array_mut().into_iter().flatten().map(|schema| (schema["schema-id"] == current, schema));
+    let mut fields = Fields::default();
+    for (is_current, schema) in [(true, &mut only)].into_iter().chain(listed).filter(|it| it.1.is_object()) {
+        if is_current {
+            let unknown = take_unknown_columns(schema);
+            fields = Fields { known: Vec::deserialize(&schema["fields"])?, unknown };
+        }
+        for part in ["fields", "identifier-field-ids"] {
+            schema[part] = Json::Array(vec![]);
         }
     }
     let [only, all] = [to_raw_value(&only)?, to_raw_value(&all)?];
     for (name, schemas) in [("schema", &only), ("schemas", &all)] {
         parts.entry(name.to_owned()).and_modify(|part| *part = schemas);
     }
-    Ok((serde_json::from_slice(&serde_json::to_vec(&parts)?)?, unknown_columns))
+    Ok((serde_json::from_slice(&serde_json::to_vec(&parts)?)?, fields))
 }
 
 /// Leaves a schema with only the columns whose types the library has, since it refuses the whole for any other.
-fn take_unknown_columns(schema: &mut Json) -> UnknownColumns {
+fn take_unknown_columns(schema: &mut Json) -> Vec<(String, String)> {
     let Some(Json::Array(fields)) = schema.get_mut("fields") else { return vec![] };
     let unknown = fields.extract_if(.., |field| iceberg::spec::Type::deserialize(&field["type"]).is_err());
     let shown = |value: &Json| value.as_str().map_or_else(|| value.to_string(), str::to_owned);

@@ -226,6 +226,19 @@ class ParquetFolders(lake.LakeTest):
         Path(table.path, "-first.parquet").write_bytes(b"")
         self.assert_fails("TABLE t", "58P01", "-first.parquet is empty")
 
+    def test_an_empty_file_that_is_named_as_the_data_are_is_an_error(self):
+        for name, full, empty in [("hive", "000000_0", "000001_0"), ("dask", "a.parq", "part.parq")]:
+            table = Parquet(FOLDER, numbers(1))
+            Path(*table.data_files()).rename(Path(table.path, full))
+            for marker in ("READY", "_SUCCESS", "done.flag"):
+                Path(table.path, marker).touch()
+            self.attach(name, table)
+            self.assertEqual(self.rows(f"TABLE {name}"), [(0,)])
+            Path(table.path, empty).touch()
+            self.assert_fails(f"TABLE {name}", "58P01", f"{empty} is empty")
+            self.run_sql(f"COPY loaded FROM '{table.path}' (FORMAT parquet, INFER)")
+            self.assertTrue(any(empty in notice for notice in self.notices))
+
     def test_a_page_with_a_wrong_checksum_is_an_error(self):
         table = Parquet(FOLDER, numbers(1))
         (file,) = map(Path, table.data_files())
@@ -411,7 +424,7 @@ class DeltaTables(lake.LakeTest):
         return {"minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": [feature], "writerFeatures": [feature]}
 
     def test_rows_in_a_deletion_vector_are_gone(self):
-        table = Delta(FOLDER, numbers(10))
+        table = Delta(FOLDER, numbers(10).append_column("mail", [["ann"] * 9 + ["erased@example.com"]]))
         self.attach("t", table)
         self.run_sql("CREATE CAPTURE total AS SELECT sum(n) FROM t")
         self.run_sql("SET shrink_thresholds = 100000")
@@ -431,6 +444,10 @@ class DeltaTables(lake.LakeTest):
         self.assertEqual(self.rows(RERUN), [(45,)])
         self.run_sql("REFRESH CAPTURE total")
         self.assertEqual(self.rows("SELECT * FROM total"), [(29,)])
+        self.run_sql("PURGE TABLE t")
+        self.run_sql(f"BACKUP TO '{table.path}-archive'")
+        stored = b"".join(file.read_bytes() for file in Path(f"{table.path}-archive").rglob("*") if file.is_file())
+        self.assertEqual([add["path"].encode() in stored, b"erased@example.com" in stored], [True, False])
 
     def test_a_feature_that_is_not_known_is_refused_by_name(self):
         table = Delta(FOLDER, numbers(3))

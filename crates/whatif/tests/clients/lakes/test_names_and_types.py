@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pyiceberg.manifest import DataFile
 from pyiceberg.typedef import Record
+from pyiceberg.types import LongType
 
 import lake
 from lake import FOLDER, Delta, Iceberg, Parquet
@@ -189,6 +190,15 @@ class LaterColumns(lake.LakeTest):
         for number in range(len(needing)):
             self.assert_fails(f"TABLE v{number}", "42703", "note")
 
+    def test_a_default_fills_the_older_rows_in_any_format_of_iceberg(self):
+        table = Iceberg(FOLDER, pa.table({"n": [1]}))
+        self.attach("t", table)
+        table.table.update_schema().add_column("fee", LongType(), default_value=5).commit()
+        table.append(pa.table({"n": [2, 3], "fee": [7, None]}))
+        self.assertEqual(self.rows("SELECT sum(n) FROM t"), [(6,)])
+        self.run_sql("ALTER TABLE t REFRESH COLUMNS")
+        self.assertEqual(self.rows("SELECT * FROM t ORDER BY 1"), [(1, 5), (2, 7), (3, None)])
+
     def test_a_column_of_two_types_stops_only_the_tables_that_have_it(self):
         table = Parquet(FOLDER, pa.table({"fee": [1]}))
         self.attach("t", table)
@@ -209,6 +219,29 @@ class LaterColumns(lake.LakeTest):
         self.assertEqual(self.rows("SELECT sum(fee) FROM t"), [(3,)])
         (log / f"{0:020}.json").rename(log / f"{2:020}.json")
         self.assertRaises(lake.psycopg.Error, self.rows, "TABLE t")
+
+    def test_broken_checkpoints_are_passed_over_down_to_a_whole_one(self):
+        for has_second_part in [True, False]:
+            table = Delta(FOLDER, pa.table({"fee": [1]}))
+            deltalake.DeltaTable(table.path).create_checkpoint()
+            table.append(pa.table({"fee": [2]}))
+            table.append(pa.table({"fee": [4]}))
+            log = Path(table.path, "_delta_log")
+            first, last, whole = (log / name for name in [f"{0:020}.json", f"{3:020}.json", f"{0:020}.checkpoint.parquet"])
+            actions = pq.read_table(whole)
+            for part, rows in enumerate([actions[:1], actions[1:]][: 1 + has_second_part], 1):
+                pq.write_table(rows, log / f"{0:020}.checkpoint.{part:010}.{2:010}.parquet")
+            # With these, the later commits would pass for a whole log.
+            last.write_text("\n".join(line for line in first.read_text().splitlines() if "add" not in json.loads(line)))
+            for gone in [first, whole, log / "_last_checkpoint"]:
+                gone.unlink()
+            for version in [1, 2]:
+                (log / f"{version:020}.checkpoint.parquet").write_bytes(b"PAR1" + bytes(99))
+            if has_second_part:
+                self.attach("t", table)
+                self.assertEqual(self.rows("SELECT sum(fee) FROM t"), [(7,)])
+            else:
+                self.assertRaises(lake.psycopg.Error, self.attach, "u", table)
 
     def test_a_schedule_follows_a_rename(self):
         table = Iceberg(FOLDER, pa.table({"fee": [10], "rate": [3]}))
