@@ -34,6 +34,7 @@ pub(crate) async fn migrate(cluster: &Cluster, describer: Describer) -> Result<(
 }
 
 pub(crate) async fn record_calls(cluster: &Cluster, describer: Describer) -> Result<()> {
+    fail::fail_point!("migrate::calls", |_| Err(Error::Unreachable("a failpoint was reached".into())));
     let names = cluster.fresh_names(|_| true).await?;
     let manifests = manifests(&names).await?;
     let entries = Vec::from_iter(manifests.iter().filter_map(|(name, old)| Some((name, old, Entry::of(old).ok()?))));

@@ -28,8 +28,8 @@ mod values;
 
 use std::time::Duration;
 
-use cluster::{Cluster, Config, Result};
-use tables::{Describe, Entry};
+use cluster::{Cluster, Config, Names, Result};
+use tables::{Describe, Entry, UNFINISHED_RESTORE};
 use tokio::time::{Instant, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -60,14 +60,23 @@ pub fn restored(body: &[u8]) -> exact::Result<Entry> {
     Ok(v2::converted(body, &entry).unwrap_or(entry))
 }
 
-/// Does for a backup's entries what needs all of them to be there. If that fails, the controller does it later.
+/// Does for a backup's entries what needs all of them to be there. If that fails, the controller does it. No client can
+/// use those entries meanwhile.
 pub async fn finish_restored(cluster: &Cluster, describer: Describer) {
-    if let Err(cause) = entries::record_calls(cluster, describer).await {
+    let recorded = loop {
+        match entries::record_calls(cluster, describer).await {
+            // The controller has done some.
+            Err(cluster::Error::Aborted(_)) => sleep(LOOK_EVERY).await,
+            recorded => break recorded,
+        }
+    };
+    if let Err(cause) = recorded {
         tracing::warn!(%cause, "restored entries could not be migrated yet");
     }
 }
 
-/// A catalog of an earlier format may be restored under running nodes, and a manifest that was lost may turn up.
+/// A catalog of an earlier format may be restored under running nodes, a manifest that was lost may turn up, and the node
+/// that has restored a backup may die.
 async fn keep_watch(cluster: Cluster, describer: Describer) {
     let for_a_catalog = async {
         loop {
@@ -76,15 +85,21 @@ async fn keep_watch(cluster: Cluster, describer: Describer) {
         }
     };
     let for_manifests = async {
+        let mut searched: Option<(Instant, _)> = None;
         loop {
-            if is_controller(&cluster)
-                && !cluster.is_migrating()
-                && entries::are_any_old(&cluster).await == Ok(true)
-                && let Err(cause) = entries::migrate(&cluster, describer).await
-            {
-                tracing::warn!(%cause, "entries that have turned up could not be migrated yet");
+            let restore = cluster.known_value(Names::LAST_RESTORE);
+            searched.take_if(|(at, after)| at.elapsed() > SEARCH_EVERY || *after != restore);
+            let is_restoring = cluster.known_manifest(UNFINISHED_RESTORE).is_some();
+            if searched.is_none() && is_controller(&cluster) && !cluster.is_migrating() && !is_restoring {
+                match migrate_stragglers(&cluster, describer).await {
+                    Ok(()) => searched = Some((Instant::now(), restore)),
+                    Err(cause) => {
+                        tracing::warn!(%cause, "entries that have turned up could not be migrated yet");
+                        sleep(REMIND_EVERY).await;
+                    }
+                }
             }
-            sleep(SEARCH_EVERY).await;
+            sleep(RETRY_AFTER).await;
         }
     };
     tokio::select! {
@@ -92,6 +107,10 @@ async fn keep_watch(cluster: Cluster, describer: Describer) {
         () = for_manifests => {}
         () = cluster.closed() => {}
     }
+}
+
+async fn migrate_stragglers(cluster: &Cluster, describer: Describer) -> Result<()> {
+    if entries::are_any_old(cluster).await? { entries::migrate(cluster, describer).await } else { Ok(()) }
 }
 
 /// Any node could migrate, and two at once do no harm. It is left to the controller so that the work is done once.

@@ -53,6 +53,16 @@ impl Transaction {
             Body::Scenario(scenario) => scenario.calls.as_ref(),
             _ => None,
         };
+        // Only the migration, which has no user, reads such a text.
+        if calls.is_none_or(|calls| calls.is_of_format_1)
+            && !self.user.is_empty()
+            && !CallSite::all_within(statement)?.is_empty()
+        {
+            return Err(Error::new(Code::new(b"55000"), format!("\"{}\" is still being migrated", holder.table.name))
+                .with_hint(
+                    "Try again in a moment, in a new transaction. If this lasts, the controller's log says why.",
+                ));
+        }
         let Some(calls) = calls.filter(|calls| !calls.columns.is_empty()) else { return Ok(vec![]) };
         let mut all = vec![];
         for (place, site) in CallSite::all_within(statement)?.into_iter().enumerate() {

@@ -154,6 +154,24 @@ fn a_backup_is_restored_with_the_same_doubts() -> Result<()> {
     check_whole(&service)
 }
 
+/// Version 0.4.0 made the archive after `earlier-keys.sql`.
+#[test]
+fn a_restored_view_shows_no_other_column_though_the_restoring_node_dies() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    tar("--extract", &formats().join("earlier-keys-backup.tar.gz"), folder.path())?;
+    let mut service = Service::start(WHATIF, 1)?;
+    service.set_flag(0, "--backup-folder", &folder.path().to_string_lossy());
+    service.restart_with(0, &[("FAILPOINTS", "commit::swapped=return;migrate::calls=return")])?;
+    assert!(service.connect(0)?.execute(&format!("RESTORE FROM '{}'", folder.path().display())).is_err());
+    service.restart_with(0, &[("FAILPOINTS", "migrate::calls=return")])?;
+    assert_eq!(service.connect(0)?.run("TABLE of_pairs")?.unwrap_err().code, "55000");
+    service.restart_with(0, &[("FAILPOINTS", "")])?;
+    let client = &mut service.connect(0)?;
+    crate::governing::eventually("it is migrated", || client.execute("TABLE of_pairs").is_ok());
+    assert_eq!(scalar(client, "TABLE of_pairs")?, "100");
+    Ok(())
+}
+
 /// Version 0.4.0 made the folder from `wrong-sums.sql`, and then answered 5748012.
 #[test]
 fn sums_that_a_refresh_stored_wrongly_are_not_shown() -> Result<()> {
