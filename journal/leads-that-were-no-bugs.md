@@ -2,7 +2,6 @@
 
 | [Lead](leads.md) | What was found |
 |---|---|
-| A group's key or `min` is `0` in one answer and `-0` in the next | PostgreSQL gives either, by the order of two rows. So both are [outcomes that we may give](../docs/sql.md#how-exact-an-answer-is). `COMPARE` takes them for the same. |
 | A bound parameter in a question in `FROM` is refused | It was never supported, and gets `0A000` with a hint. The manual now says so. One in the `WHAT IF` around the question works. |
 | A sweep of 20,000 points is refused on 512 MiB | It did not repeat in ten sweeps: in one plan and point by point, with two axes, an axis from a query, draws, a million rows in `FROM`, and 100,000 points. |
 | One binary parameter as a `date` and as a `timestamptz` picks other rows than PostgreSQL's | For 2000-01-01 both delete the same 3 and 6 rows, if PostgreSQL too has one parameter, in one statement with two `DELETE`s. Sessions are always in UTC, and the value does not carry its client's zone. |

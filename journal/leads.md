@@ -16,7 +16,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be refused
 
-- A change with `((k*v > 0 AND v = 1) OR (k*v > 0 AND v = 2)) AND 8/(k*v) > 1`, since [a guard that can fail stays inside its `OR`](bugs/shared_division_leaves_its_guard_behind_in_the_or.md).
 - A whole `BACKUP`, if one node has the folder mounted read-only.
 - Open transactions, after a `cluster recover --etcd` of a catalog that was sound: it always raises the epoch.
 - A `REVOKE` or `DROP` of a restored table: `RESTORE` does not check the bounds on definitions and on a table's captures, which the new cluster's catalog may have lower.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 988 are mended, and 44 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 991 are mended, and 46 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -15,6 +15,7 @@ Each has a page: how it showed, its cause, its fix and its test. 988 are mended,
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
+| [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
@@ -39,6 +40,7 @@ Each has a page: how it showed, its cause, its fix and its test. 988 are mended,
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
+| [`trace()` fails if its condition reads a value that a filter guards](trace_fails_on_a_value_that_a_filter_guards.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
@@ -392,6 +394,7 @@ Each has a page: how it showed, its cause, its fix and its test. 988 are mended,
 | [relaxed_sql dropped a quote from some names and typed strings](relaxed_sql_loses_quotes.md) |  |
 | [An explanation did not hold in PostgreSQL where ordered rows were joined before relaxed SQL numbered them](relaxed_sql_numbers_a_whole_join.md) | Such relaxed SQL is longer. That for an alias has a further join, so it is run on the pinned versions before it is returned. |
 | [An explanation did not hold in PostgreSQL where tied rows of a sorted subquery were joined to several partners](relaxed_sql_numbers_rows_too_coarsely.md) | Such a query has one more window, which is partitioned and so is spread over the nodes. Its equal rows are numbered otherwise than before, and than in a capture made before. Each such explanation costs a run of its query. Once the tables are gone that run cannot be made, so the two other differences then go unchecked. |
+| [`relaxed_sql` read a namesake that came earlier in the search path](relaxed_sql_reads_a_namesake_in_the_search_path.md) |  |
 | [When a relaxed join's conjuncts moved to WHERE, a bare name came to mean another column](relaxed_sql_rebinds_a_moved_name.md) |  |
 | [`relaxed_sql` showed `"as stored"(…)`](relaxed_sql_shows_the_record_of_stored_columns.md) |  |
 | [relaxed_sql did not run in PostgreSQL if a sorted branch of a UNION had NULL as a column](relaxed_sql_sorts_by_an_untyped_literal.md) |  |
@@ -482,7 +485,9 @@ Each has a page: how it showed, its cause, its fix and its test. 988 are mended,
 | [`trace()` beside an accepted capture mixed two editions of a time zone](trace_beside_an_accepted_capture_mixes_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [`trace()` carried only some keys across a join](trace_carries_only_some_keys_across_a_join.md) |  |
 | [`trace()` found no rows for a row whose key was a number's text](trace_compares_a_keys_text_with_the_other_sides_spelling.md) |  |
+| [`trace()` did not carry a key to a side of another type](trace_does_not_carry_a_key_of_another_type.md) | A key that fails on some row is not carried, which the trace finds out by a first try. |
 | [`trace()` says that a filter drops nothing, if the column asked about comes from a subquery that looks up a range](trace_hides_drops_before_a_correlated_lookup.md) |  |
+| [`trace()` hid the rows whose partner a view had dropped](trace_hides_rows_whose_partner_a_view_drops.md) | Such a join reads its left rows twice. |
 | [`trace()` hid what a filter in `ON` dropped](trace_hides_what_a_filter_in_on_drops.md) |  |
 | [`trace()` lost a missing group whose key was a float or a plain numeric](trace_loses_a_missing_group_of_floats.md) |  |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
@@ -1000,7 +1005,7 @@ Each has a page: how it showed, its cause, its fix and its test. 988 are mended,
 | [`SEEK` refused a median, or any other float](seek_refuses_a_median.md) |  |
 | [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
 | [`SET SCHEMA` to a table's own schema got `42P07`](set_schema_refuses_the_tables_own.md) |  |
-| [A division that an `OR`'s branches share was tested before their guards](shared_division_leaves_its_guard_behind_in_the_or.md) | `(8 / k = 2 AND k = 4) OR (8 / k = 2 AND k = 5)` fails on a `k` of 0, as in version 0.4. PostgreSQL answers. |
+| [A division that an `OR`'s branches share was tested before their guards](shared_division_leaves_its_guard_behind_in_the_or.md) |  |
 | [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | A large shuffle makes more and smaller segments on a small node. |

@@ -10,7 +10,7 @@ So does a `DELETE`, and so do both as scenarios. A `SELECT` with that condition 
 **Cause.** By reading. We test a change's conditions cheapest first, as PostgreSQL does (`language/src/bind/qualify.rs`). But it first takes out of an `OR` what all branches share,
 which here leaves only `k >= 3`. We count all three comparisons, and so divide first. With `BETWEEN 2 AND 5` nothing is shared, and PostgreSQL fails too.
 
-**Fix.** The binder takes shared conditions out before it orders them, with the optimiser's function (`algebra::factored`). One that can fail [stays inside](shared_division_leaves_its_guard_behind_in_the_or.md).
+**Fix.** The binder takes shared conditions out before it orders them, with the optimiser's function (`algebra::factored`). One that can fail [stays behind its guards](shared_division_leaves_its_guard_behind_in_the_or.md).
 
 **Test.** `golden/guard_with_a_shared_condition.slt`.
 

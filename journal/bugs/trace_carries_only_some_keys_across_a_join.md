@@ -8,7 +8,7 @@ Found by: a tester (a model) of questions
 
 **Cause.** It relied on the evaluator's `across`, which is an optimisation and knows few forms.
 
-**Fix.** `listed_key` finds the key on either side, behind a cast and behind a grouping set's mask. Keys of two different types are carried only if both are integers.
+**Fix.** The key is found on either side, behind a cast and behind a grouping set's mask. [Keys of two types](trace_does_not_carry_a_key_of_another_type.md) came later.
 
 **Test.** `golden/trace_finds_lost_rows.slt`.
 

@@ -199,9 +199,12 @@ impl<'a> Forest<'a> {
         let small = self.trees.values().any(|other| other.weight > weight);
         loop {
             let survey = self.survey();
+            let is_risk_due =
+                self.waiting().any(|(number, item)| item.filters() && survey[number] == (Trees::from([tree]), true));
             let rank = |(number, item): (usize, &Item)| {
                 let (trees, risky) = &survey[number];
                 let now = match &item.action {
+                    _ if item.is_not_in && is_risk_due => true,
                     // To probe a large table is dear, so the largest input first meets its inner joins, which may thin it.
                     Action::Attach { right, .. } if item.filters() => {
                         small || careful || estimate_rows(right, sources) * FEWER_TO_PROBE_EARLY <= rows

@@ -27,6 +27,8 @@ pub(super) struct Item {
     pub reads: Columns,
     pub defines: Vec<Column>,
     pub can_fail: bool,
+    /// Whether it is a `NOT IN`, which to PostgreSQL is no join but a cheap condition.
+    pub is_not_in: bool,
     /// The leaves and the items that lay below it.
     pub leaves_below: Range<usize>,
     pub items_below: Range<usize>,
@@ -144,7 +146,10 @@ impl<'a> Region<'a> {
                 let columns = right.columns();
                 let (own, on) = conditions::split(self.resolved(on), careful, |c| reads_only(c, &columns));
                 let right = self.optimizer.filtered(right, own)?;
+                let before = self.items[start.item..].last().and_then(Item::condition);
+                let is_not_in = kind == JoinKind::Anti && before.is_some_and(|before| is_not_in(&on, before));
                 self.add(Action::Attach { kind, right, on }, start);
+                self.items.last_mut().expect("it has just been added").is_not_in = is_not_in;
                 Ok(())
             }
         }
@@ -185,7 +190,7 @@ impl<'a> Region<'a> {
         };
         let leaves_below = start.leaf..self.leaves.len();
         let items_below = start.item..self.items.len();
-        self.items.push(Item { action, reads, defines, can_fail, leaves_below, items_below });
+        self.items.push(Item { action, reads, defines, can_fail, is_not_in: false, leaves_below, items_below });
     }
 
     /// Adds conditions that follow from the others, and that each need only one leaf.
@@ -207,6 +212,14 @@ impl<'a> Region<'a> {
             next += 1;
         }
     }
+}
+
+/// Whether an anti join is `on` one value, whose NULL the condition just `before` it judges by the counts of the other side.
+fn is_not_in(on: &[Expr], before: &Expr) -> bool {
+    let [Expr::Call { function: Function::Equal, args: sides, .. }] = on else { return false };
+    let tests_it =
+        |part: &Expr| matches!(part, Expr::Call { function: Function::IsNull, args, .. } if args[0] == sides[0]);
+    before.contains(&tests_it) && before.columns().len() > sides[0].columns().len()
 }
 
 /// The value that this condition demands of a mark, if that is all it does.

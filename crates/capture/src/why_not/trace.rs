@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use language::{Name, Traceable, WhatIf};
 use statement::{Call, Rows, Scope};
-use whynot::trace::{Count, Tally, Trace, fields};
+use whynot::trace::{Care, Count, Tally, Trace, fields};
 
 use crate::ask::{self, Asked};
 
@@ -25,8 +25,8 @@ pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &What
     asked.note_edition(true)?;
     let (query, values) = (traceable(&asked)?, asked.parameters());
     asked.database.run_changes().await?;
-    let rows = async |tests_fallible_last| {
-        let mut trace = Trace::of_operators(&query, &values, question, tests_fallible_last)?;
+    let rows = async |care| {
+        let mut trace = Trace::of_operators(&query, &values, question, care)?;
         let (tables, mut rows) = (Tables::of(call, &asked, &query, &mut trace).await?, vec![]);
         for count in &trace.counts {
             rows.push(tables.tally(count).await?.row(count));
@@ -34,11 +34,13 @@ pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &What
         // Each grouping set and each use of a `WITH` query has a copy of its operators.
         Result::<Vec<_>>::Ok(rows.into_iter().unique().collect())
     };
-    let rows = match rows(false).await {
-        Err(error) if error.code.may_depend_on_rows() => rows(true).await?,
-        rows => rows?,
-    };
-    Ok(Rows::of_values(fields(), &rows))
+    let mut counted = rows(Care::None).await;
+    for care in [Care::KeepsGuards, Care::TestsFallibleLast] {
+        if counted.as_ref().is_err_and(|error| error.code.may_depend_on_rows()) {
+            counted = rows(care).await;
+        }
+    }
+    Ok(Rows::of_values(fields(), &counted?))
 }
 
 /// A sentence for each join whose right side has rows that fit the question, of which none has a partner.

@@ -8,7 +8,10 @@ use exact::{Code, Error, Expr, Result, Value};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use language::tokens::name_behind_alias;
-use language::{AsStored, Binder, Command, CreateCapture, Field, OperatorKind, Query, Relations, Statement};
+use language::{
+    AsStored, Binder, Command, CreateCapture, Field, Mention, OperatorKind, Query, Relations, Rewritten, Statement,
+    quote_with_schema,
+};
 use statement::Call;
 use tables::{CapturedTables, Found};
 use whynot::{Outline, Relaxations, Set};
@@ -23,8 +26,17 @@ pub(super) fn tells_limits_apart(relaxations: &Relaxations) -> bool {
     limits.map(|limit| limit.position).all_unique()
 }
 
-/// Relaxed SQL that has been checked over the captured tables, with the names that those and their columns have now.
+/// Relaxed SQL that has been checked over the captured tables, as the asker's session has to write it now.
 pub(super) async fn for_today(call: &Call, capture: &Found, sql: String) -> Result<String> {
+    let sql = with_names_of_today(call, capture, sql).await?;
+    if call.transaction.search_path(&call.settings.search_path(&call.user.name)).await?.is_none() {
+        return Ok(sql);
+    }
+    let bare = Mention::all_in(&sql)?.into_iter().filter(|mention| mention.is_bare);
+    Ok(Rewritten::new(&sql, bare.map(|it| (it.clone(), quote_with_schema(&it.name))).collect()).text)
+}
+
+async fn with_names_of_today(call: &Call, capture: &Found, sql: String) -> Result<String> {
     let captured = &Capture::of(&capture.entry)?.expect("it is a capture").declaration.tables;
     let sql = AsStored::spelled_out_in(&sql).filter(|plain| bound(captured, plain).is_ok()).unwrap_or(sql);
     let tables = CapturedTables::of(&call.transaction, &capture.entry).await?;

@@ -37,13 +37,17 @@ pub(super) fn in_order_of_cost(condition: Expr, written: &WrittenCosts) -> Expr 
 }
 
 /// The conjuncts, with what the branches of an `OR` share taken out of it. PostgreSQL does that before it counts their costs.
-/// What can fail stays behind its guards, which may be shared to PostgreSQL and not to us.
+/// What can fail stays if the first branch has a guard before it, which may be shared to PostgreSQL and not to us.
 fn factors(condition: Expr, written: &WrittenCosts) -> Vec<Expr> {
     let each = || condition.args().iter().map(|arg| factors(arg.clone(), written));
     match &condition {
         Expr::Call { function: Function::And, .. } => each().flatten().collect(),
         Expr::Call { function: Function::Or, .. } if !written.forms.contains_key(&condition) => {
-            algebra::factored(each().collect(), |part| !part.can_fail()).unwrap_or_else(|| vec![condition])
+            let branches = Vec::from_iter(each());
+            let is_shared = |part: &&Expr| branches.iter().all(|branch| branch.contains(part));
+            let unguarded = Vec::from_iter(branches[0].iter().take_while(is_shared).cloned());
+            algebra::factored(branches, |part| !part.can_fail() || unguarded.contains(part))
+                .unwrap_or_else(|| vec![condition])
         }
         _ => vec![condition],
     }

@@ -4,64 +4,81 @@ use algebra::Plan;
 use exact::{Aggregate, Column, Expr, Fold, Function, Value};
 use provenance::across;
 
-use super::wanted::{Wanted, is_over, renaming, substitute};
+use super::Care;
+use super::wanted::{Wanted, is_over};
 
 /// Moves each condition that only lists values of a key on one side of a join to the other side.
-pub(super) fn carry_keys(wanted: &mut Wanted, side: &Plan, on: &[Expr]) {
+pub(super) fn carry_keys(wanted: &mut Wanted, side: &Plan, on: &[Expr], care: Care) {
+    let (columns, mut equal) = (side.columns(), vec![]);
+    for link in on.iter().cloned().flat_map(conjuncts) {
+        if let Expr::Call { function: Function::Equal, args, .. } = link {
+            equal.extend([[0, 1], [1, 0]].map(|pair| pair.map(|at| bare(&args[at]).clone())));
+        }
+    }
+    equal.retain(|[key, other]| {
+        let reads = |value: &Expr, is_own| {
+            !value.columns().is_empty() && value.columns().iter().all(|it| columns.contains(it) == is_own)
+        };
+        reads(key, true) && reads(other, false) && (care == Care::None || !other.can_fail())
+    });
     let is_only_a_list =
         |condition: &Expr| !condition.contains(&|it| matches!(it, Expr::Call { function: Function::And, .. }));
     for condition in wanted.conditions.iter_mut().filter(|condition| is_only_a_list(condition)) {
-        if let Some(carried) = across(std::slice::from_ref(condition), side, on).into_iter().next() {
+        let by_value = || {
+            let mut fitting = equal.iter().filter(|[key, _]| !condition.tells_synonyms_apart(key));
+            fitting.find_map(|[key, other]| listed_for(condition, key, other))
+        };
+        if let Some(carried) = across(std::slice::from_ref(condition), side, on).into_iter().next().or_else(by_value) {
             *condition = carried;
-        } else if let Some(key) = listed_key(condition).filter(|key| side.columns().contains(key)) {
-            if condition.tells_synonyms_apart(&key.into()) {
-                continue;
-            }
-            let partners = on.iter().filter_map(|link| match link {
-                Expr::Call { function: Function::Equal, args, .. } => {
-                    Some([plain_column(&args[0])?, plain_column(&args[1])?])
-                }
-                _ => None,
-            });
-            let is_its =
-                |[own, other]: &[Column; 2]| *own == key && other.ty == key.ty && !side.columns().contains(other);
-            if let Some([_, other]) = partners.flat_map(|[a, b]| [[a, b], [b, a]]).find(is_its) {
-                substitute(condition, &renaming(&[key], &[other]));
-            }
         }
     }
 }
 
-/// The column for which a condition names values, also behind a cast or the mask of a grouping set.
-fn listed_key(condition: &Expr) -> Option<Column> {
-    fn key(value: &Expr) -> Option<Column> {
-        match value {
-            Expr::Call { function: Function::Cast, args, .. } if !value.can_fail() => key(&args[0]),
-            Expr::Call { function: Function::Case, args, .. }
-                if let [_, kept, Expr::Literal(Value::Null, _)] = &args[..] =>
-            {
-                key(kept)
-            }
-            _ => plain_column(value),
-        }
-    }
-    let Expr::Call { function, args, .. } = condition else { return None };
+/// If a condition names values for the key, the same for an `other` value that is equal to it.
+fn listed_for(condition: &Expr, key: &Expr, other: &Expr) -> Option<Expr> {
+    let Expr::Call { function, args, ty } = condition else { return None };
+    let equal = |value: Expr, constant: Expr| Expr::call(Function::Equal, vec![value, constant]).ok();
     match (function, &args[..]) {
-        (Function::In(_), [value]) => key(value),
-        (Function::Equal, [value, constant] | [constant, value]) if constant.columns().is_empty() => key(value),
-        (Function::Or, [first, rest @ ..]) => {
-            listed_key(first).filter(|key| rest.iter().all(|it| listed_key(it) == Some(*key)))
+        (Function::In(members), [value]) => match moved(value, key, other)? {
+            own if own.ty() == value.ty() => Some(Expr::Call { function: function.clone(), args: vec![own], ty: *ty }),
+            own => {
+                let each = members.iter().map(|member| equal(own.clone(), Expr::Literal(member.clone(), value.ty())));
+                each.collect::<Option<Vec<_>>>().map(Expr::any)
+            }
+        },
+        (Function::Equal, [value, constant] | [constant, value]) if constant.columns().is_empty() => {
+            equal(moved(value, key, other)?, constant.clone())
+        }
+        (Function::Or, _) => {
+            args.iter().map(|it| listed_for(it, key, other)).collect::<Option<Vec<_>>>().map(Expr::any)
         }
         _ => None,
     }
 }
 
-/// The column that the value is, but for its spelling.
-fn plain_column(value: &Expr) -> Option<Column> {
-    match value {
-        Expr::Column(column) => Some(*column),
-        Expr::Call { function: Function::Canonical, args, .. } => plain_column(&args[0]),
+/// If the value is the key, also behind a cast or the mask of a grouping set, the same of the `other`.
+fn moved(value: &Expr, key: &Expr, other: &Expr) -> Option<Expr> {
+    match bare(value) {
+        own if own == key => Some(other.clone()),
+        Expr::Call { function: Function::Cast, args, ty } if !value.can_fail() && key.ty() == other.ty() => {
+            moved(&args[0], key, other)?.cast(*ty).ok()
+        }
+        Expr::Call { function: Function::Case, args, .. }
+            if let [test, kept, Expr::Literal(Value::Null, _)] = &args[..] =>
+        {
+            let kept = moved(kept, key, other)?;
+            Expr::call(Function::Case, vec![test.clone(), kept.clone(), Expr::null(kept.ty())]).ok()
+        }
         _ => None,
+    }
+}
+
+/// The value without what changes only its spelling, or widens its type.
+fn bare(value: &Expr) -> &Expr {
+    match value {
+        Expr::Call { function: Function::Canonical, args, .. } => bare(&args[0]),
+        Expr::Call { function: Function::Cast, args, ty } if args[0].ty().common(*ty) == Some(*ty) => bare(&args[0]),
+        _ => value,
     }
 }
 
@@ -84,11 +101,11 @@ pub(super) fn spelled_keys(plan: &Plan) -> Vec<(Column, Column)> {
 }
 
 /// The conjuncts of an inner join that tell a row's partners, and those that only filter one side. A row that fails one of those is
-/// dropped by the join, and still belongs where its partner does. A filter stays with the links if either could fail without the other.
-pub(super) fn links_and_filters(on: &[Expr], sides: [&Plan; 2]) -> (Vec<Expr>, Vec<Expr>) {
+/// dropped by the join, and still belongs where its partner does. With care, a filter stays with the links if either could fail without the other.
+pub(super) fn links_and_filters(on: &[Expr], sides: [&Plan; 2], care: Care) -> (Vec<Expr>, Vec<Expr>) {
     let is_link = |conjunct: &Expr| !sides.iter().any(|side| is_over(conjunct, &side.columns()));
     let all = Vec::from_iter(on.iter().cloned().flat_map(conjuncts));
-    if all.iter().any(Expr::can_fail) || all.iter().all(is_link) || !all.iter().any(is_link) {
+    if (care != Care::None && all.iter().any(Expr::can_fail)) || all.iter().all(is_link) || !all.iter().any(is_link) {
         return (on.to_vec(), vec![]);
     }
     all.into_iter().partition(is_link)

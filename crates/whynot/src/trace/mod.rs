@@ -14,6 +14,7 @@
 
 mod count;
 mod keys;
+mod partners;
 mod wanted;
 
 use std::collections::HashMap;
@@ -41,23 +42,27 @@ pub struct Trace<'a> {
     pub scans: Vec<Plan>,
 }
 
+/// What a trace does to avoid errors on rows that the query drops. Each is tried only if the one before it fails.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Care {
+    None,
+    /// A row belongs only where a partner does that the query keeps, and no key that can fail is computed early.
+    KeepsGuards,
+    /// And a conjunct that can fail waits for its guard.
+    TestsFallibleLast,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Goal {
-    /// A conjunct that can fail may have to wait for its guard.
-    Operators { tests_fallible_last: bool },
+    Operators(Care),
     /// Every operator is relaxed, and the right rows of each join are counted.
     Partners,
 }
 
 impl<'a> Trace<'a> {
     /// The question numbers the query's columns by their position.
-    pub fn of_operators(
-        query: &'a Traceable,
-        values: &'a [Value],
-        question: &Expr,
-        tests_fallible_last: bool,
-    ) -> Result<Self> {
-        Trace::new(query, values, question, Goal::Operators { tests_fallible_last })
+    pub fn of_operators(query: &'a Traceable, values: &'a [Value], question: &Expr, care: Care) -> Result<Self> {
+        Trace::new(query, values, question, Goal::Operators(care))
     }
 
     /// For each join whose right side the question narrows: how many rows are left there, and how many have no partner.
@@ -176,7 +181,7 @@ impl<'a> Trace<'a> {
 
     fn filtered(&mut self, input: &Plan, conditions: &[Expr], wanted: Wanted) -> Result<Plan> {
         let (mut rows, mut conditions) = (self.rows(input, wanted)?, Vec::from_iter(conditions));
-        if self.goal == (Goal::Operators { tests_fallible_last: true }) {
+        if self.goal == Goal::Operators(Care::TestsFallibleLast) {
             conditions.sort_by_key(|condition| condition.can_fail());
         }
         for condition in conditions {
@@ -205,16 +210,21 @@ impl<'a> Trace<'a> {
         let marked = on.iter().find_map(|condition| self.mark(condition, true));
         let open = self.for_any_rows(right, on);
         let on = Vec::from_iter(on.iter().map(|it| self.plain(it)).filter(|condition| *condition != true.into()));
+        let care = if let Goal::Operators(care) = self.goal { care } else { Care::KeepsGuards };
         if kind == JoinKind::Inner {
-            carry_keys(&mut wanted, right, &on);
+            carry_keys(&mut wanted, right, &on, care);
         }
         let implied = if kind == JoinKind::Full { vec![] } else { across(&wanted.conditions, left, &on) };
         let [partner, open] = [self.unmarked(right), open].map(|rows| rows.filter(implied.clone()));
         let (links, filters) = match kind {
-            JoinKind::Inner if self.goal != Goal::Partners => links_and_filters(&on, [left, right]),
+            JoinKind::Inner if self.goal != Goal::Partners => links_and_filters(&on, [left, right], care),
             _ => (on.clone(), vec![]),
         };
-        let ours = self.rows(left, wanted.clone().before_joining(kind, open.clone(), &links))?;
+        let is_plain = kind == JoinKind::Inner && marked.as_ref().is_some_and(|(mark, _)| !mark.is_lateral);
+        let undropped = (is_plain && care == Care::None).then(|| self.undropped(right, &links, &wanted)).flatten();
+        let has_dropped = undropped.is_some();
+        let ours =
+            self.rows(left, wanted.clone().before_joining(kind, undropped.unwrap_or_else(|| open.clone()), &links))?;
 
         let own = wanted.conditions.iter().filter(|condition| is_over(condition, &right.columns()));
         let narrowing = Vec::from_iter(own.cloned().chain(implied));
@@ -230,7 +240,7 @@ impl<'a> Trace<'a> {
             _ if kind == JoinKind::Full || (has_marks && self.goal != Goal::Partners) => {
                 let mut wanted = wanted.clone();
                 if kind != JoinKind::Full {
-                    carry_keys(&mut wanted, left, &on);
+                    carry_keys(&mut wanted, left, &on, care);
                 }
                 self.rows(right, wanted.before_joining(kind, self.unmarked(left), &on))?
             }
@@ -238,7 +248,8 @@ impl<'a> Trace<'a> {
         };
         match marked {
             Some((mark, keys)) if self.goal != Goal::Partners => {
-                let fates = self.fates(kind, [ours.clone(), theirs.clone()], [&links, &filters], keys, &wanted)?;
+                let fates =
+                    self.fates(kind, [ours.clone(), theirs.clone()], [&links, &filters], keys, &wanted, has_dropped)?;
                 self.counts.push(fates.counted(mark, &mut self.fresh)?);
             }
             Some((mark, _)) if kind != JoinKind::Full => {
@@ -256,6 +267,7 @@ impl<'a> Trace<'a> {
     }
 
     /// How many rows a join makes of each of ours. Those that it cannot tell apart are joined once.
+    /// If the other side `has_dropped` rows, one of ours may be wanted for a partner that is not among theirs.
     fn fates(
         &mut self,
         kind: JoinKind,
@@ -263,6 +275,7 @@ impl<'a> Trace<'a> {
         [on, filters]: [&[Expr]; 2],
         keys: Vec<Expr>,
         wanted: &Wanted,
+        has_dropped: bool,
     ) -> Result<Fates> {
         let (mut read, columns) = (wanted.reads(), ours.columns());
         read.extend(on.iter().chain(filters).chain(&keys).flat_map(Expr::columns));
@@ -278,9 +291,18 @@ impl<'a> Trace<'a> {
             _ => (kind, Aggregate::count_rows()),
         };
         let columns = alike.columns();
-        let pairs = alike.join(outer, theirs.extend(is_partner, true.into()), on.to_vec());
+        let pairs = alike.clone().join(outer, theirs.extend(is_partner, true.into()), on.to_vec());
         let pairs = wanted.among(pairs, (kind != JoinKind::Full).then_some(&columns), &mut self.fresh);
-        let rows = pairs.aggregate(columns, vec![(becoming, made)]);
+        let rows = if has_dropped {
+            let found = self.fresh.column(Type::Int8);
+            let both = [&columns[..], &[found]].concat();
+            let inputs = [pairs.aggregate(columns.clone(), vec![(found, made)]), alike.extend(found, number(0))];
+            let inputs = inputs.map(|rows| rows.keep(both.clone()).renumbered(&mut self.fresh)).into();
+            let most = Aggregate::new(Fold::Max, found.into(), false)?;
+            Plan::Union { inputs, columns: both }.aggregate(columns, vec![(becoming, most)])
+        } else {
+            pairs.aggregate(columns, vec![(becoming, made)])
+        };
         Ok(Fates { rows, keys, coming: coming.into(), becoming: becoming.into() })
     }
 }

@@ -1,0 +1,65 @@
+//! The partners that a join's left rows would have, if its right side dropped none.
+//!
+//! A call of a customer in the North belongs to the North, also if a view of active customers has left that customer out.
+
+use algebra::{JoinKind, Plan};
+use exact::{Columns, Expr};
+
+use super::keys::links_and_filters;
+use super::wanted::Wanted;
+use super::{Care, Trace};
+
+impl Trace<'_> {
+    /// The right side's rows before its own filters and joins drop any, with the columns that the `links` and the question read.
+    /// Absent if that makes no difference.
+    pub(super) fn undropped(&self, right: &Plan, links: &[Expr], wanted: &Wanted) -> Option<Plan> {
+        let (keys, asked) = (Columns::from_iter(links.iter().flat_map(Expr::columns)), wanted.reads());
+        let mut needed = right.columns();
+        needed.iter().find(|column| asked.contains(column))?;
+        needed.retain(|column| keys.contains(column) || asked.contains(column));
+        let (mut rows, mut has_changed) = (right.clone(), false);
+        loop {
+            // A sum or a rank would change with the rows below it, unless nothing reads it any more.
+            rows = algebra::prune(rows.keep(needed.clone()));
+            if !self.relax(&mut rows, keys.clone()) {
+                return has_changed.then(|| self.unmarked(&rows));
+            }
+            has_changed = true;
+        }
+    }
+
+    /// Takes the marked filters out, and has each marked inner join keep the side that has the `keys`. Says whether there was any.
+    fn relax(&self, plan: &mut Plan, mut keys: Columns) -> bool {
+        let mut has_changed = false;
+        match plan {
+            Plan::Filter { input, conditions } => {
+                has_changed = conditions.extract_if(.., |it| self.mark(it, false).is_some()).count() > 0;
+                if conditions.is_empty() {
+                    *plan = input.take();
+                    return true;
+                }
+            }
+            Plan::Extend { column, value, .. } if keys.contains(column) => keys.extend(value.columns()),
+            Plan::Join { kind: JoinKind::Inner, left, right, on }
+                if on.iter().any(|it| self.mark(it, true).is_some_and(|(mark, _)| !mark.is_lateral)) =>
+            {
+                let on = Vec::from_iter(on.iter().map(|it| self.plain(it)));
+                let (links, _) = links_and_filters(&on, [left, right], Care::None);
+                let mut sides = [left.take(), right.take()];
+                let columns = [sides[0].columns(), sides[1].columns()].concat();
+                for side in &mut sides {
+                    while self.relax(side, keys.clone()) {}
+                }
+                sides.sort_by_key(|side| side.columns().iter().all(|column| !keys.contains(column)));
+                let [kept, other] = sides;
+                *plan = kept.join(JoinKind::Left, other, links).keep(columns);
+                return true;
+            }
+            Plan::Join { kind: JoinKind::Full, .. } | Plan::Window { .. } | Plan::Limit { .. } => return false,
+            Plan::Join { left, .. } => return self.relax(left, keys),
+            Plan::Aggregate { aggregates, .. } if !aggregates.is_empty() => return false,
+            _ => {}
+        }
+        plan.inputs_mut().into_iter().fold(has_changed, |so_far, input| self.relax(input, keys.clone()) | so_far)
+    }
+}
