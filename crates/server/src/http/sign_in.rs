@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{ConnectInfo, Request, State};
-use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, HOST};
 use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -36,13 +36,16 @@ pub async fn require(
 }
 
 async fn identify(server: &Server, headers: &HeaderMap, client: SocketAddr) -> Result<Identity> {
-    let credentials = credentials(headers);
+    let refusal = |message| Error::new(Code::new(b"28000"), message).with_hint("Use HTTP's Basic authentication.");
+    // Only a request that has none at all may pass for the administrator's.
+    let read = |header| credentials(header).ok_or_else(|| refusal("the credentials cannot be read"));
+    let credentials = headers.get(AUTHORIZATION).map(read).transpose()?;
     let name = credentials.as_ref().map_or(ADMINISTRATOR, |(name, _)| name);
     if let Some(identity) = server.access.trusted(name).filter(|_| is_addressed_to_loopback(headers)) {
         return Ok(identity);
     }
     let Some((name, password)) = credentials else {
-        return Err(Error::new(Code::new(b"28000"), "sign in first").with_hint("Use HTTP's Basic authentication."));
+        return Err(refusal("sign in first"));
     };
     let account = server.access.account(server.engine.cluster(), &name).await?;
     server
@@ -51,9 +54,12 @@ async fn identify(server: &Server, headers: &HeaderMap, client: SocketAddr) -> R
         .attempt(&name, client, || account.verifier.matches(&password).then(|| account.identity(&name)))
 }
 
-fn credentials(headers: &HeaderMap) -> Option<(String, String)> {
-    let encoded = headers.get(AUTHORIZATION)?.to_str().ok()?.strip_prefix("Basic ")?;
-    let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
+fn credentials(header: &HeaderValue) -> Option<(String, String)> {
+    let (_, encoded) =
+        header.to_str().ok()?.split_once(' ').filter(|(scheme, _)| scheme.eq_ignore_ascii_case("basic"))?;
+    // Python's `requests` sends Latin-1.
+    let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded.trim()).ok()?)
+        .unwrap_or_else(|other| other.into_bytes().into_iter().map(char::from).collect());
     decoded.split_once(':').map(|(name, password)| (name.to_owned(), password.to_owned()))
 }
 

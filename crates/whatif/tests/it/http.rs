@@ -142,6 +142,21 @@ fn another_site_cannot_use_the_administrators_browser() {
 }
 
 #[test]
+fn a_request_with_credentials_is_never_the_administrators_by_default() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    assert_eq!(http.sql(json!({ "sql": "CREATE USER ann PASSWORD 'grün'" })).0, 200);
+    let [utf8, latin1] = ["YW5uOmdyw7xu", "YW5uOmdy/G4="];
+    for (scheme, encoded, status) in
+        [("basic", utf8, 403), ("Basic", latin1, 403), ("Bearer", utf8, 401), ("Basic", "?", 401), ("", "", 401)]
+    {
+        let head = "POST /api/sql HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json";
+        let head = format!("{head}\r\nAuthorization: {scheme} {encoded}");
+        assert_eq!(http.request(&head, r#"{"sql": "DELETE FROM calls"}"#).0, status, "{scheme} {encoded}");
+    }
+}
+
+#[test]
 fn a_body_is_loaded_whole_or_not_at_all() {
     let mut service = prepared_service();
     let http = Http::enable(&mut service, "127.0.0.1", &[]);
