@@ -173,6 +173,7 @@ A tester (a model) who wrote none of them found the first six stricter. Another 
 | `it/fuzz.rs` | Ways are excused by name, and a fixed seed must take "Bracketed" and "the day of". None of 1,290 cases took "the hour of". "Did without" depends on a race. |
 | `bugs/open/faults/writes_crawl_beside_a_mild_loss.py` | It loses 9% and not 6%, and shows below 85% of the control's commits and not below half. So noise could report the bug. |
 | `formats/unrecorded-calls.slt`, `formats/other-columns.slt` | Five views and a scenario that had to get `55000` must give what 0.4 and 0.2.3 answer from the same folders. |
+| `it/backups.rs`, `session`'s `overlaps.rs` | Eight messages that write and then back up or restore have a `COMMIT` between the two, [which they now need](bugs/failed_backup_or_restore_commits_the_rest_of_its_message.md). No assertion has changed. |
 | `bugs/timed/shuffled_long_rows_do_not_spill.py` | Its statements have 240 s and not 25, since they now run to their end. It demands their answers, where a timeout used to pass. |
 
 `promises/planted/run` was stopped after ten of its eighteen bugs, on a busy machine and a build with little optimisation. Each drew its complaint: `skipped-sync`, `two-copies`,

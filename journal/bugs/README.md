@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 991 are mended, and 46 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 994 are mended, and 46 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -80,6 +80,7 @@ Each has a page: how it showed, its cause, its fix and its test. 991 are mended,
 | [A transaction that rebuilds a table throws away writes that were acknowledged meanwhile](drop_table_loses_concurrent_writes.md) | A block that drops or renames a table cannot commit while others keep writing to it. |
 | [In the editor, `BEGIN`, `DELETE` and `ROLLBACK` all succeeded, and the rows were gone](editor_forgets_its_session_between_runs.md) | In the editor, `SET` has to be `SET LOCAL`, and a run has to drop its temporary tables. |
 | [Nodes that found their keys missing from etcd deleted every file](etcd_without_our_keys_deletes_every_file.md) | A new key, `clusters/<id>`. One more condition and read in each transaction, and two more transactions at a node's start. |
+| [A `BACKUP` or `RESTORE` that fails has committed the earlier statements of its message](failed_backup_or_restore_commits_the_rest_of_its_message.md) | A message that writes and then backs up needs a `COMMIT` between the two. |
 | [The copies on a failed or full disk were never made again while its node ran](failed_disk_is_never_repaired.md) | One small synced write every 2 s on each node of a cluster. The map and heartbeats have new optional fields. |
 | [A `COPY … TO` of over 10 MiB fails with 58000, and has replaced its file](failed_export_in_parts_has_replaced_its_file.md) | It goes by the words of `object_store`'s message, which that test holds. |
 | [A `BACKUP` that finds its archive deleted removes a later backup's record](failing_backup_deletes_anothers_record.md) | After that error `SHOW BACKUPS` may list a backup whose files are gone, and the next must be taken. |
@@ -133,6 +134,7 @@ Each has a page: how it showed, its cause, its fix and its test. 991 are mended,
 | [A DELETE of a few rows emptied the table, since `live.orders.id` was read as `staging.orders.id`](schema_of_a_column_is_ignored.md) | A wrong schema, or one before an alias, is now `42P01` as in PostgreSQL. For what 0.2 stored, see `stored_text_of_0_2_is_refused`. |
 | [A wiped seed that founds a cluster during a blackout keeps the true one from starting](seed_founds_while_its_cluster_is_off.md) |  |
 | [A log that was set aside with acknowledged changes is deleted when the next is set aside](set_aside_log_is_replaced_by_the_next.md) | Each keeps its room until an operator deletes it. |
+| [`SET LOCAL` ends at a `REFRESH CAPTURE`, so a later `DELETE` of the message empties another table](set_local_ends_in_the_midst_of_a_message.md) |  |
 | [`SKIP` passed over a whole file whose lines end in CR](skip_passes_over_a_whole_file_of_cr_lines.md) |  |
 | [A start deleted whatever was in `DATA/scratch`](start_empties_the_scratch_folder.md) |  |
 | [A search path that was given at connection kept its capitals](startup_search_path_keeps_its_case.md) | Whoever relied on `SET search_path = 'a, b'`, or on capitals without quotes at connection, has to write what PostgreSQL wants. |
@@ -725,6 +727,7 @@ Each has a page: how it showed, its cause, its fix and its test. 991 are mended,
 | [Two `GRANT`s of roles at once both succeed, and make a cycle](two_grants_make_a_cycle_of_roles.md) |  |
 | [A purge without its client gives up if others hold the memory for ten seconds](unattended_purge_gives_up_while_others_hold_the_memory.md) |  |
 | [A purge that was finished without its client left no audit line](unattended_purge_leaves_no_audit_line.md) |  |
+| [On loopback, an HTTP request whose credentials cannot be decoded runs as the administrator](undecodable_credentials_run_as_the_administrator.md) | A proxy on loopback that passes on a `Bearer` header must now remove it. |
 | [Whoever may read a view can read the whole table behind it, with a `what_if()` beside the view](view_lends_its_whole_table_beside_what_if.md) | An analyst's scenario collects each statement's names once more. |
 | [A user without the table reads each customer's fee through `lag(fee) OVER (ORDER BY id, fee)`](window_ordered_by_id_and_fee_singles_out_a_customer.md) |  |
 

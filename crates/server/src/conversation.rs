@@ -268,7 +268,7 @@ impl Conversation {
     async fn begin_to_change_a_user(&mut self, statement: &Statement) -> Result<Actor> {
         self.session.admit(&statement.command)?;
         self.session.assume_role().await?;
-        self.session.end_implicit_block().await?;
+        self.session.commit_early().await?;
         let may_administer = self.session.current_user().is_administrator();
         Ok(Actor { signed_in: self.session.user().reference(), may_administer })
     }

@@ -425,12 +425,10 @@ impl Session {
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
             command => {
                 self.assume_role().await?;
-                // With what `SET LOCAL` did in a block that ends here.
-                let settings = self.statement_settings();
                 if Writes::of(command) == Writes::Alone {
-                    self.end_implicit_block().await?;
+                    self.commit_early().await?;
                 }
-                let mut call = self.call(settings, arguments, notices);
+                let mut call = self.call(self.statement_settings(), arguments, notices);
                 // To refuse any other would waste what has been written.
                 if Writes::of(command) == Writes::Nothing && !self.state.has_changes() {
                     let ticket = cluster::Ticket::new(&self.current_user.name, call.settings.queue_timeout());
@@ -547,14 +545,24 @@ impl Session {
         self.state.begin_implicit();
     }
 
-    /// Whether there is a block, and no `BEGIN` opened it.
+    /// Whether [`Session::end_implicit_block`] has anything to do.
     pub fn is_in_implicit_block(&self) -> bool {
-        self.state.is_implicit()
+        self.state.awaits_end_of_message()
     }
 
     /// Commits the block, unless `BEGIN` opened it.
     pub async fn end_implicit_block(&mut self) -> Result<()> {
-        if self.state.is_implicit() { self.commit().await } else { Ok(()) }
+        if self.is_in_implicit_block() { self.commit().await } else { Ok(()) }
+    }
+
+    /// The same before a statement that commits by itself. What `SET LOCAL` did lasts, since the client has ended nothing.
+    pub async fn commit_early(&mut self) -> Result<()> {
+        if self.state.is_implicit() {
+            let settings = self.state.settings().clone();
+            self.commit().await?;
+            self.state.go_on_with(settings);
+        }
+        Ok(())
     }
 
     /// Has the block's transaction see all the rows that were inserted. A query of an earlier moment needs none of them.
@@ -690,6 +698,16 @@ impl Session {
         // Whether a table is temporary is known only once its name is resolved.
         if self.state.settings().is_read_only() && target_of_rows(command).is_none() {
             check_read_only(command)?;
+        }
+        // They see only what is committed, and if they failed, the message's earlier writes could not be undone.
+        if matches!(command, Command::Backup { .. } | Command::Restore { .. })
+            && self.state.is_implicit()
+            && (self.state.has_changes() || self.state.gathered.is_open())
+        {
+            let message = "BACKUP and RESTORE cannot follow uncommitted writes in their message";
+            return Err(
+                Error::new(Code::IN_TRANSACTION, message).with_hint("Put COMMIT before it, or send it by itself.")
+            );
         }
         let is_in_block = self.block_status() == BlockStatus::Open && !self.state.is_implicit();
         if is_in_block && Writes::of(command) == Writes::Alone {

@@ -84,6 +84,8 @@ pub(crate) struct State {
     /// Rows that are yet to be added to that. They all came after the last mark.
     pub gathered: load::Gathered,
     is_implicit: bool,
+    /// Whether an implicit block was committed before its message ended, and no other has begun. Its `SET LOCAL`s still hold.
+    is_committed_early: bool,
     failed: bool,
     /// Counts the marks that have been made.
     clock: u64,
@@ -120,6 +122,8 @@ impl State {
     pub fn fail(&mut self) {
         if self.is_implicit {
             self.roll_back();
+        } else if self.is_committed_early {
+            self.end();
         }
         self.failed = !self.marks.is_empty();
         self.gathered = Default::default();
@@ -189,7 +193,17 @@ impl State {
         self.marks.clear();
         self.transaction.take();
         self.ended.has_block_ended = true;
-        self.is_implicit = false;
+        (self.is_implicit, self.is_committed_early) = (false, false);
+    }
+
+    /// Gives the rest of a message the settings of its implicit block, which has just ended.
+    pub fn go_on_with(&mut self, settings: Arc<Settings>) {
+        (self.current.now, self.is_committed_early) = (settings, true);
+    }
+
+    /// Whether the end of the message has a block to commit, or its settings to end.
+    pub fn awaits_end_of_message(&self) -> bool {
+        self.is_implicit || self.is_committed_early
     }
 
     /// Ends the block as if it had never been.
@@ -264,6 +278,7 @@ impl State {
     }
 
     fn begin(&mut self) {
+        self.is_committed_early = false;
         self.mark(None);
         let before = self.current.now.clone();
         Arc::make_mut(&mut self.current.now).take_modes_of(&before);

@@ -412,8 +412,8 @@ async fn nothing_that_was_begun_before_a_restore_is_merged_with_what_that_brings
     let archive = tempfile::tempdir().unwrap();
     let node = Node::start_with(|options| options.backup_folders.push(archive.path().into())).await;
     let (mut ann, mut bob, archive) = (client(&node), client(&node), archive.path().display());
-    let restore = format!("DROP SCHEMA s CASCADE; RESTORE FROM '{archive}'; INSERT INTO s.t VALUES (4)");
-    ann.run(&format!("{SET_UP}; BACKUP TO '{archive}'")).await;
+    let restore = format!("DROP SCHEMA s CASCADE; COMMIT; RESTORE FROM '{archive}'; INSERT INTO s.t VALUES (4)");
+    ann.run(&format!("{SET_UP}; COMMIT; BACKUP TO '{archive}'")).await;
     for write in ["UPDATE s.t SET a = a + 1", "INSERT INTO s.t VALUES (8)"] {
         bob.run("DELETE FROM s.t WHERE a = 2; BEGIN; TABLE s.t").await;
         ann.script(&restore).await.unwrap();

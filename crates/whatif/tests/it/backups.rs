@@ -79,6 +79,19 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
 }
 
 #[test]
+fn a_backup_or_a_restore_commits_nothing_that_came_before_it_in_its_message() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (_service, mut client) = start(1, 1, folder.path(), LISTS)?;
+    client.execute("CREATE TABLE t AS SELECT 1 AS n")?;
+    for message in ["DELETE FROM t; BACKUP TO", "INSERT INTO t VALUES (2); BACKUP TO", "DROP TABLE t; RESTORE FROM"] {
+        let refusal = refusal(&mut client, &format!("{message} '{}-mistyped'", folder.path().display()));
+        assert_eq!(client.execute("SELECT sum(n) FROM t")?.scalar(), Some("1"), "{message}");
+        assert!(refusal.starts_with("25001"), "{refusal}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_cluster_of_any_size_answers_as_the_one_that_was_backed_up() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let [first, second] = ["a #1?/first", "second"].map(|name| folder.path().join(name).display().to_string());
@@ -116,7 +129,7 @@ fn a_backup_copies_what_is_new_and_any_damage_is_named() -> Result<()> {
         "CREATE TABLE t AS SELECT n, md5(n::text) FROM generate_series(1, 20000) n; CREATE USER ada PASSWORD 'x'",
     )?;
     let mut back_up = |before: &str| {
-        let row = client.execute(&format!("{before}; BACKUP TO '{archive}'")).unwrap().rows.remove(0);
+        let row = client.execute(&format!("{before}; COMMIT; BACKUP TO '{archive}'")).unwrap().rows.remove(0);
         [0, 1, 2].map(|column| row[column].as_ref().unwrap().parse::<u64>().unwrap())
     };
     let [number, bytes, copied_bytes] = back_up("");
@@ -165,7 +178,7 @@ fn a_restore_of_several_commits_shows_nothing_until_the_last() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let archive = folder.path().display();
     let (_service, mut original) = start(1, 1, folder.path(), LISTS)?;
-    original.execute(&format!("{FILL}; BACKUP TO '{archive}'"))?;
+    original.execute(&format!("{FILL}; COMMIT; BACKUP TO '{archive}'"))?;
     let (mut service, mut client) = start(1, 1, folder.path(), "restore::lot_size=return(4);restore::lot=return")?;
     let restore = format!("RESTORE FROM '{archive}'");
     assert!(refusal(&mut client, &restore).starts_with("WI002"));
@@ -189,14 +202,14 @@ fn the_latest_backup_is_neither_an_overtaken_one_nor_another_clusters() -> Resul
     let (_old, mut original) = start(1, 1, folder.path(), "")?;
     // As if the first had ended after the second.
     let [first, aside, second] = ["backups/1", "aside", "backups/2"].map(|key| folder.path().join(key));
-    original.execute(&format!("CREATE TABLE t AS SELECT 1 AS n; {back_up}"))?;
+    original.execute(&format!("CREATE TABLE t AS SELECT 1 AS n; COMMIT; {back_up}"))?;
     fs::rename(first, &aside)?;
-    original.execute(&format!("INSERT INTO t VALUES (2); {back_up}"))?;
+    original.execute(&format!("INSERT INTO t VALUES (2); COMMIT; {back_up}"))?;
     fs::rename(aside, second)?;
 
     let (_new, mut client) = start(1, 1, folder.path(), "")?;
     assert_eq!(client.execute(&format!("{restore}; SELECT count(*) FROM t"))?.scalar(), Some("2"));
-    client.execute(&format!("DROP TABLE t; {back_up}"))?;
+    client.execute(&format!("DROP TABLE t; COMMIT; {back_up}"))?;
     assert!(refusal(&mut client, &restore).contains("several clusters"));
     Ok(())
 }
@@ -234,7 +247,7 @@ fn accounts_that_are_few_but_large_are_restored() -> Result<()> {
     for member in 0..120 {
         original.execute(&format!("CREATE ROLE member_{member} IN ROLE {}", groups.join(", ")))?;
     }
-    original.execute(&format!("CREATE TABLE t AS SELECT 1 AS n; BACKUP TO '{}'", folder.path().display()))?;
+    original.execute(&format!("CREATE TABLE t AS SELECT 1 AS n; COMMIT; BACKUP TO '{}'", folder.path().display()))?;
     let (_new, mut client) = start(1, 1, folder.path(), "")?;
     client.execute(&format!("RESTORE FROM '{}'", folder.path().display()))?;
     assert_same(&mut original, &mut client, &["TABLE t", "SELECT count(*) FROM pg_auth_members"])
