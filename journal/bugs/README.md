@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 994 are mended, and 46 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 996 are mended, and 46 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -141,6 +141,7 @@ Each has a page: how it showed, its cause, its fix and its test. 994 are mended,
 | [A store that turned up in another folder was emptied, and two nodes could share one](store_is_judged_by_another_catalog.md) | One more small file, `store/cluster-id`. On a file system that cannot lock a folder, the store stays unlocked. |
 | [Another cluster's voter was counted as the fourth that has a write](strangers_voter_makes_a_margin.md) |  |
 | [One stray heartbeat of an earlier version excused damage for good](stray_heartbeat_keeps_the_catalog_mixed.md) |  |
+| [Under the systemd unit, a backup in `/var/tmp` would vanish with the service](systemd_unit_loses_backups.md) | The service can write wherever its user may, but for `/usr`, `/boot`, `/etc` and homes. |
 | [The files of a temporary table were not repaired unless the map changed](temporary_files_are_repaired_only_when_the_map_changes.md) | While a write is open, each node that has its files asks their holders about them at every pass. |
 | [After a pause of its node, a session's temporary tables lose their rows, and so do later ones](temporary_tables_lost_after_pause.md) | Such a session must connect again. |
 | [Three lost voters lose the whole cluster, with every file intact](three_lost_voters_lose_the_cluster.md) | A new command, and new messages that a node of 0.2 refuses. Every node must have been upgraded before a recovery. |
@@ -260,6 +261,7 @@ Each has a page: how it showed, its cause, its fix and its test. 994 are mended,
 | [A folder table leaves out files that arrive under `_late/`, with no notice](folder_table_leaves_out_later_files_in_silence.md) |  |
 | [A folder such as `month=3` gave NULL if it was a link](folder_values_go_missing.md) | One optional field in the description of a file that nodes send each other. |
 | [The folders `app=1.1` and `app=1.10` become one value](folders_1_1_and_1_10_become_one_value.md) |  |
+| [A folder's value was rounded, if other files stored its column in a narrower type](folders_value_is_rounded_to_older_files_type.md) |  |
 | [Two files whose hashes share 32 bits are read with one footer](footer_cache_confuses_files.md) |  |
 | [A scenario with a table's former name still gave the baseline after a drop, and in a subquery](former_name_is_lost_on_the_way.md) | An optional field in a capture's record. |
 | [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | In that case the catalog waits for one more voter with a good log. A voter that has missed the replacement of two others learns anew. A log that last ran under an earlier version has no electorate, and is not held back. |

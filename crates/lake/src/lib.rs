@@ -23,6 +23,7 @@
 mod columns;
 pub mod files;
 mod formats;
+pub mod kept;
 mod lakes;
 mod names;
 mod parquet_file;

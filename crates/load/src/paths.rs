@@ -36,6 +36,9 @@ pub(crate) fn with_folder_values(
             ));
         }
         column.default = folder_value(&name, text, column.ty, target.rules.date_order)?;
+        if target.rules.keeps_values {
+            lake::kept::check_folder(&name, text, column.ty, target.rules.date_order)?;
+        }
         target.positions.retain(|given| *given != position);
     }
     Ok(target)

@@ -132,7 +132,7 @@ impl Target {
                 let (ty, order) = (self.table.columns[self.positions[given]].ty, self.rules.date_order);
                 let read = Vector::from_foreign_in(&array, ty, order)?;
                 if self.rules.keeps_values {
-                    crate::kept::check_foreign(&array, &read, order)?;
+                    lake::kept::check_foreign(&array, &read, order)?;
                 }
                 Ok(read)
             };

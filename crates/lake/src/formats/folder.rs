@@ -69,6 +69,9 @@ impl State {
         let mut contents = Contents { notices: self.notices, ..Contents::default() };
         let schemas = outlines.iter().map(|it| &*it.fields).unique_by(|fields| fields.as_ptr()).collect_vec();
         add_stored_columns(&mut contents, &schemas, location);
+        for (object, outline) in self.files.iter().zip(&outlines) {
+            outline.widen_for_folders(object, &mut contents.columns);
+        }
         contents.folder_columns = add_columns_of_folders(&mut contents, &self.files);
         for (object, outline) in self.files.iter().zip(&outlines) {
             contents.files.push(outline.describe(object, &contents.columns).map_err(|error| object.blame(error))?);
@@ -191,6 +194,18 @@ impl Outline {
             *fields = parquet.fields().into();
         }
         Outline { rows: parquet.rows(), fields: fields.clone(), bounds }
+    }
+
+    /// Makes room for what its folders give to columns that only other files store.
+    fn widen_for_folders(&self, object: &Object, columns: &mut Columns) {
+        for (name, text) in object.file.paths().iter().flat_map(|path| folder_values(path)) {
+            if let Some(position) = position_of(columns, &name)
+                && columns.candidates(position, &self.fields).is_empty()
+                && let Some(ty) = crate::kept::needed_by_folder(text, columns.all[position].ty, DateOrder::Undeclared)
+            {
+                columns.all[position].ty = ty;
+            }
+        }
     }
 
     fn describe(&self, object: &Object, columns: &Columns) -> Result<DataFile> {

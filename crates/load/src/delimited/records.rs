@@ -191,7 +191,7 @@ impl Slot<'_> {
     #[inline]
     fn push(&mut self, value: &[u8]) -> Result<()> {
         self.builder.push(value)?;
-        self.kept_in.map_or(Ok(()), |order| crate::kept::check_text(value, self.column.ty, order))
+        self.kept_in.map_or(Ok(()), |order| lake::kept::check_text(value, self.column.ty, order))
     }
 
     /// A point would then part thousands, or be a mistake.

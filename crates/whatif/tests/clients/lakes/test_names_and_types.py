@@ -359,6 +359,15 @@ class Folders(lake.LakeTest):
         self.add(table, "month=1.5")
         self.assert_fails("TABLE t", "55000", "another type")
 
+    def test_a_folder_keeps_its_value_beside_files_that_store_a_narrower_one(self):
+        for name, values in [("a", [Decimal("0.5"), Decimal("0.25")]), ("b", [date(2026, 3, 1), datetime(2026, 3, 2, 10, 30)])]:
+            table = Parquet(FOLDER, pa.table({"n": [1], "x": values[:1]}))
+            table.partition_by = "x"
+            table.append(pa.table({"n": [2], "x": values[1:]}))
+            self.attach(name, table)
+            self.assertEqual(self.rows(f"SELECT x FROM {name} WHERE n = 2"), [(values[1],)])
+            self.assert_fails(f"COPY loaded FROM '{table.path}' (FORMAT parquet, INFER)", "42804", "in the folder x=")
+
     def test_a_later_folder_loses_neither_its_offset_nor_what_tells_it_apart(self):
         for first, later in (("2024-01-01 06:00:00", "2024-01-01 10:00:00+02:00"), ("7", "007")):
             table = Parquet(FOLDER, pa.table({"n": [1], "k": [first]}), "k")

@@ -1,4 +1,4 @@
-//! `INFER` changes no value. Nobody has chosen the types that it took from earlier files, and they may be too narrow for a later one.
+//! A type that was taken from some files must change no value of another. Nobody has chosen it, and it may be too narrow.
 
 use arrow::array::Array;
 use arrow::datatypes::DataType;
@@ -24,7 +24,7 @@ fn differ(a: &Value, b: &Value) -> bool {
 }
 
 /// Fails if a field says more than the value of this type that has been read from it.
-pub(crate) fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
+pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
     let has_only_a_clock = || field.iter().skip(11).all(|byte| b"0123456789:.".contains(byte));
     match (ty, field) {
         (_, [b'0', b'0'..=b'9', ..]) if ty.is_number() => return Err(refusal(ty, Type::Text)),
@@ -34,14 +34,32 @@ pub(crate) fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()>
         _ if ty.is_integer() || ty.is_float() => return Ok(()),
         _ => {}
     }
-    let Some(wide) = wider(ty) else { return Ok(()) };
-    let text = String::from_utf8_lossy(field);
-    let is_changed = differ(&order.read(&text, ty)?.cast(ty, wide)?, &order.read(&text, wide)?);
-    if is_changed { Err(refusal(ty, wide)) } else { Ok(()) }
+    needed_by(&String::from_utf8_lossy(field), ty, order).map_or(Ok(()), |wide| Err(refusal(ty, wide)))
+}
+
+/// The same of a folder's value, in which `month=01` is a number.
+pub fn check_folder(name: &str, text: &str, ty: Type, order: DateOrder) -> Result<()> {
+    let Some(error) = needed_by_folder(text, ty, order).map(|wide| refusal(ty, wide)) else { return Ok(()) };
+    Err(Error { message: format!("{}, in the folder {name}={text}", error.message), ..error })
+}
+
+pub(crate) fn needed_by_folder(text: &str, ty: Type, order: DateOrder) -> Option<Type> {
+    needed_by(&percent_encoding::percent_decode_str(text).decode_utf8_lossy(), ty, order)
+}
+
+/// A type that keeps the text's value, if this one reads it and changes it.
+fn needed_by(text: &str, ty: Type, order: DateOrder) -> Option<Type> {
+    let wide = wider(ty)?;
+    let read = |ty| order.read(text, ty).ok()?.cast(ty, wide).ok();
+    let is_changed_by = |ty| Some(differ(&read(ty)?, &read(wide)?));
+    is_changed_by(ty)?.then(|| match ty == Type::Date && is_changed_by(Type::Timestamp) == Some(false) {
+        true => Type::Timestamp,
+        false => wide,
+    })
 }
 
 /// Fails if another program's values are not those that have been `read` from them.
-pub(crate) fn check_foreign(array: &dyn Array, read: &Vector, order: DateOrder) -> Result<()> {
+pub fn check_foreign(array: &dyn Array, read: &Vector, order: DateOrder) -> Result<()> {
     let is_widened = read.ty.is_float() && matches!(array.data_type(), DataType::Float16 | DataType::Float32);
     let Some(wide) = wider(read.ty).filter(|_| !is_widened && *array.data_type() != read.ty.arrow()) else {
         return Ok(());
