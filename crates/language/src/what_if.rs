@@ -354,6 +354,23 @@ impl Step {
         self.is_open_to(input) && reads_input(&self.verb, input)
     }
 
+    /// Whether its condition names rows by `$input`, with `=` or `IN`, and it reads no other table.
+    pub fn picks_by(&self, input: &str) -> bool {
+        let (Verb::Update { condition, .. } | Verb::Delete { condition, .. }) = &self.verb else { return false };
+        let look = |part: &ast::Expr| match part {
+            ast::Expr::BinaryOp { op: ast::BinaryOperator::Eq, .. }
+            | ast::Expr::InList { .. }
+            | ast::Expr::AnyOp { .. }
+            | ast::Expr::IsNotDistinctFrom(..)
+                if reads_input(part, input) =>
+            {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        };
+        !self.is_joined && self.is_open_to(input) && ast::visit_expressions(condition, look).is_break()
+    }
+
     /// The inputs as it reads them, in a statement that is at this point.
     pub fn point(&self, around: &[Coordinate]) -> Vec<Coordinate> {
         self.inputs.iter().chain(around.iter().filter(|input| self.is_open_to(&input.name))).cloned().collect()

@@ -23,7 +23,7 @@ impl Lag {
     /// A table or a version that is gone counts for no rows, and so does an external table.
     pub(crate) async fn of(transaction: &Transaction, capture: &Entry, origin: &Origin) -> Result<Lag> {
         let mut lag = Lag::default();
-        if !transaction.is_stale(origin).await? {
+        if !capture::build::is_stale(transaction, origin).await? {
             return Ok(lag);
         }
         lag.time = origin.age();

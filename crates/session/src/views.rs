@@ -161,7 +161,7 @@ impl<'a> Views<'a> {
             row.extend([
                 text(&origin.definition),
                 origin.captured_at.clone(),
-                Value::Bool(seen.is_stale(origin).await?),
+                Value::Bool(capture::build::is_stale(&seen, origin).await?),
                 Value::Bool(seen.is_unpurged(origin).await?),
                 origin.refreshed.as_deref().map_or(Value::Null, text),
             ]);

@@ -297,7 +297,7 @@ impl Transaction {
         Ok((found.with_relation(relation), lacked))
     }
 
-    /// Asks the lakes of all captured tables for their states, which [`Transaction::is_stale`] goes by.
+    /// Asks the lakes of all captured tables for their states, which [`Transaction::has_changed_tables`] goes by.
     pub async fn ask_lakes(&self, lakes: &Lakes) -> Result<()> {
         let entries = self.entries().await?;
         let pinned = || entries.iter().filter_map(|entry| entry.origin()).flat_map(|origin| &origin.tables);

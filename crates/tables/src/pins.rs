@@ -123,7 +123,7 @@ impl Transaction {
     /// Whether one of a capture's tables has changed since it was made. An external one has, unless
     /// [`Transaction::ask_lakes`] has shown otherwise. A rename changes nothing, unless `REFRESH CAPTURE`, which goes by the name, would find
     /// another table.
-    pub async fn is_stale(&self, origin: &Origin) -> Result<bool> {
+    pub async fn has_changed_tables(&self, origin: &Origin) -> Result<bool> {
         for table in &origin.tables {
             let now = match self.find(&table.name).await {
                 Ok(Some(found)) => Ok(Some(found)),

@@ -157,6 +157,11 @@ pub(crate) async fn admit<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Optio
     Ok(settle(call, asked, &presume(call, asked).await?).await?.valuation().cloned())
 }
 
+/// Gives the notices of [`admit`], and runs no validation query.
+pub(crate) async fn tell_of_misses(call: &Call, asked: &Asked<'_>) -> Result<()> {
+    presume(call, asked).await.map(|_| ())
+}
+
 fn may_be_the_evaluators(error: &Error) -> bool {
     error.code.may_depend_on_rows()
         || error.code == Code::DECLINED

@@ -39,7 +39,7 @@ use itertools::Itertools;
 use language::{Answer, Binder, Declaration, Explain, Name, Recipient, Select, Table, WhatIf};
 use statement::{Call, ResultShape, Rows, Scope};
 
-pub(crate) use self::attempts::admit;
+pub(crate) use self::attempts::{admit, tell_of_misses};
 pub(crate) use self::compose::splice;
 pub use self::database::{bytes_as_values, values};
 pub(crate) use self::fault::first_fault;

@@ -38,7 +38,7 @@ pub use clone::clone;
 pub use explain::size_fields;
 pub use refresh::{Occasion, alter, refresh};
 pub(crate) use refresh::{cost_of_allowing, in_definition};
-pub use schedule::{check_names_mean_the_same, note_failure, schedule};
+pub use schedule::{check_names_mean_the_same, is_stale, note_failure, schedule};
 pub(crate) use sink::output;
 pub(crate) use why_not::switches;
 

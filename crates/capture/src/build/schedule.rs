@@ -40,6 +40,11 @@ pub(super) async fn views_read(transaction: &Transaction, definition: &str) -> R
     Ok(views)
 }
 
+/// Whether one of a capture's tables or views has changed since it was made.
+pub async fn is_stale(transaction: &Transaction, origin: &Origin) -> Result<bool> {
+    Ok(transaction.has_changed_tables(origin).await? || !Box::pin(has_its_views(transaction, origin)).await?)
+}
+
 /// Whether the views that a capture's definition names are still those that it was made over.
 pub(super) async fn has_its_views(transaction: &Transaction, origin: &Origin) -> Result<bool> {
     if origin.definition == origin.over_tables {

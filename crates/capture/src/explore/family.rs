@@ -24,7 +24,7 @@ use crate::stored::Capture;
 
 /// Other connections share the thread on which the statement is bound at each point.
 const POINTS_BOUND_AT_ONCE: usize = 64;
-/// So many points with different texts are admitted one by one, for the notice of one that is mistyped.
+/// So many points with different texts, and so many with different keys, are admitted one by one, for the notice of one that is mistyped.
 const POINTS_NOTICED_MAX: usize = 256;
 
 pub(super) struct Family<'a> {
@@ -60,6 +60,15 @@ impl Subject {
             if ask::admit(&call, &asked).await?.is_none() {
                 return Ok(None);
             }
+        }
+        let is_key = |own: &Coordinate| own.ty != Type::Text && steps.iter().any(|step| step.picks_by(&own.name));
+        let axes = points[0].inputs.iter().positions(is_key).collect_vec();
+        let keys = |point: &&Point| (texts(point), axes.iter().map(|at| point.inputs[*at].value.clone()).collect_vec());
+        let keyed = if axes.is_empty() { &[] } else { points };
+        for point in keyed.iter().unique_by(keys).take(POINTS_NOTICED_MAX).collect_vec() {
+            let (call, subqueries) = (self.call_at(point.inputs.clone()), AtomicUsize::new(0));
+            ask::tell_of_misses(&call, &ask::under(&call, scope, &named, &self.what_if, &subqueries).await?).await?;
+            tokio::task::yield_now().await;
         }
 
         let first_parameter = capture.declaration.parameters.len();

@@ -318,3 +318,16 @@ fn a_row_of_large_questions_does_not_nest() -> Result<()> {
     assert_eq!(total.scalar(), Some("40000.75"));
     Ok(())
 }
+
+#[test]
+fn a_sweep_of_many_points_tells_of_a_mistyped_number() -> Result<()> {
+    let (_service, mut client) = started()?;
+    for (plans, is_told) in [("1, 21, 2", true), ("1, 2", false)] {
+        client.notices.clear();
+        client.execute(&format!(
+            "WHAT IF (UPDATE plans SET fee = $fee WHERE plan_id = $plan) SWEEP $plan IN ({plans}), $fee FROM 1 TO 5 TABLE fees"
+        ))?;
+        assert_eq!(client.notices.iter().any(|notice| notice.contains("changes no row")), is_told);
+    }
+    Ok(())
+}
