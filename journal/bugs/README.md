@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 996 are mended, and 46 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 999 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -40,7 +40,6 @@ Each has a page: how it showed, its cause, its fix and its test. 996 are mended,
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
-| [`trace()` fails if its condition reads a value that a filter guards](trace_fails_on_a_value_that_a_filter_guards.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
@@ -196,6 +195,7 @@ Each has a page: how it showed, its cause, its fix and its test. 996 are mended,
 | [A byte order mark stayed in the first key](byte_order_mark_stays_in_the_first_key.md) |  |
 | [A `what_if()` in a statement took the input of a sweep further in](call_in_a_statement_takes_an_inner_sweeps_input.md) |  |
 | [A write to a temporary table that was cancelled or timed out had taken effect](cancelled_temporary_write_takes_effect.md) | A cancel that comes so late waits for that call to the catalog, and the statement succeeds. |
+| [A capture was not `stale` after its view was replaced](capture_is_not_stale_after_its_view_is_replaced.md) | Listing a capture over views parses its definition. One is also stale once its view is dropped or renamed, and one of 0.4 once a table beneath it is renamed. |
 | [A capture that version 0.2 made with wrong terms gave wrong answers until it was refreshed](captures_of_0_2_keep_wrong_terms.md) | One more binding for each capture on each node. A capture in doubt is as slow as its query until it is refreshed, and is refused if its tables are gone, under `undeclared = 'refuse'`, if its columns would now have other types, and by `SHOW POLYNOMIAL`. The doubt may be needless: the new plan may give the same rows, and most floats were printed rightly. Of 33 common shapes of query that 0.2 captured, one was in doubt, with `lag` and `lead` over two windows. A float that is cast to text has to stay in doubt, since only its value tells whether 0.2 printed it rightly. Other casts to text are trusted, and so is TPC-H Q15 as `whatif-bench tpch` captures it. For an `IN` behind a guard see `unguarded_capture_of_0_2_is_refused`. Rows that 0.2 read wrongly (`footer_cache_confuses_files`, `resumed_read_doubles_rows`) leave no mark, and a text that no longer binds keeps its stored plan. |
 | [A key of grouping sets and its cast were one key](cast_makes_no_key_of_its_own.md) | `s::text` beside `s` is also refused where `s` is not known to be a `text`, as in an older table or a capture. |
 | [A change with a cast from or to text in its `WHERE` failed where PostgreSQL succeeds, or the reverse](cast_through_text_is_tested_too_early.md) |  |
@@ -472,6 +472,7 @@ Each has a page: how it showed, its cause, its fix and its test. 996 are mended,
 | [A node whose machine had been suspended woke with a lease that seemed valid](suspended_machine_answers_the_old_way.md) | A forward jump of the wall clock costs one heartbeat. |
 | [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
 | [A sweep described a parameter as an integer if one of its points was one](sweep_describes_a_parameter_by_its_one_whole_point.md) |  |
+| [A sweep of many points gave no notice of a mistyped number](sweep_gives_no_notice_of_a_mistyped_number.md) | The scenario is bound once more for each of those. No validation query is run for them. |
 | [A sweep's point differed from its scenario, if a question read a capture and its table](sweep_point_differs_when_a_question_asks_a_capture.md) |  |
 | [A sweep over the places of round() rounded every point's result to those of the first](sweep_rounds_to_its_first_point.md) |  |
 | [A sweep's axis and a statement's question read a captured table as it was today](sweeps_axis_reads_todays_table.md) | Such a query cannot read a column that is newer than the capture, nor a lake's files that are gone. |
@@ -1041,6 +1042,7 @@ Each has a page: how it showed, its cause, its fix and its test. 996 are mended,
 | [`statement_timeout` counted the client's time between two fetches](timeout_runs_while_a_portal_rests.md) |  |
 | [`unreachable_timeout` was ignored if it was set in the course of a transaction](timeout_set_in_a_transaction_is_ignored.md) |  |
 | [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | As in PostgreSQL, `IST` is Israel's time and `CST` is Chicago's. |
+| [`trace()` fails if its condition reads a value that a filter guards](trace_fails_on_a_value_that_a_filter_guards.md) |  |
 | [Two broken checkpoints stop a Delta table](two_broken_checkpoints_stop_a_delta_table.md) | A log that cannot be read for another reason is tried up to nine times. |
 | [A capture that an older version made without a fence was refused once its tables were gone](unfenced_capture_is_refused.md) | While its tables are there, its scenarios are rerun until it is refreshed. From its terms, a scenario may fail on a row that the join drops, as it did before. |
 | [A capture of version 0.2 with an IN behind a guard was refused once its tables were gone](unguarded_capture_of_0_2_is_refused.md) | From its terms, a scenario may fail on a row that the guard turns away, as it did in 0.2. |

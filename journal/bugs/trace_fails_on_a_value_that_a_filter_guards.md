@@ -1,6 +1,6 @@
 # `trace()` fails if its condition reads a value that a filter guards
 
-State: open
+State: mended
 Class: refused
 Found by: a test of `trace()`
 
@@ -8,8 +8,8 @@ Found by: a test of `trace()`
 
 **Cause.** The condition is tested before the filter, to count the rows that this drops.
 
-**Fix.** None was tried. To test it only behind the filter would hide the dropped rows that do have the value. It takes a way to give NULL for a value that fails.
+**Fix.** After such an error the trace is made again, and the condition then reads a value that fails as NULL. To test it only behind the filter would hide the dropped rows that do have the value.
 
-**Test.** `bugs/open/refused/trace_fails_on_a_value_that_a_filter_guards.py`.
+**Test.** `golden/trace_finds_dropped_partners.slt`.
 
 **Cost.** None.

@@ -19,7 +19,7 @@ pub(super) fn carry_keys(wanted: &mut Wanted, side: &Plan, on: &[Expr], care: Ca
         let reads = |value: &Expr, is_own| {
             !value.columns().is_empty() && value.columns().iter().all(|it| columns.contains(it) == is_own)
         };
-        reads(key, true) && reads(other, false) && (care == Care::None || !other.can_fail())
+        reads(key, true) && reads(other, false) && (care < Care::KeepsGuards || !other.can_fail())
     });
     let is_only_a_list =
         |condition: &Expr| !condition.contains(&|it| matches!(it, Expr::Call { function: Function::And, .. }));
@@ -105,7 +105,10 @@ pub(super) fn spelled_keys(plan: &Plan) -> Vec<(Column, Column)> {
 pub(super) fn links_and_filters(on: &[Expr], sides: [&Plan; 2], care: Care) -> (Vec<Expr>, Vec<Expr>) {
     let is_link = |conjunct: &Expr| !sides.iter().any(|side| is_over(conjunct, &side.columns()));
     let all = Vec::from_iter(on.iter().cloned().flat_map(conjuncts));
-    if (care != Care::None && all.iter().any(Expr::can_fail)) || all.iter().all(is_link) || !all.iter().any(is_link) {
+    if (care >= Care::KeepsGuards && all.iter().any(Expr::can_fail))
+        || all.iter().all(is_link)
+        || !all.iter().any(is_link)
+    {
         return (on.to_vec(), vec![]);
     }
     all.into_iter().partition(is_link)

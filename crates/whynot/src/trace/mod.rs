@@ -43,9 +43,11 @@ pub struct Trace<'a> {
 }
 
 /// What a trace does to avoid errors on rows that the query drops. Each is tried only if the one before it fails.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Care {
     None,
+    /// To the question, a value that fails is NULL.
+    SparesValues,
     /// A row belongs only where a partner does that the query keeps, and no key that can fail is computed early.
     KeepsGuards,
     /// And a conjunct that can fail waits for its guard.
@@ -87,6 +89,16 @@ impl<'a> Trace<'a> {
             _ => None,
         });
         expr
+    }
+
+    /// One of the query's values as the question reads it, which is also on rows that the query drops first.
+    fn as_asked(&self, value: Expr) -> Expr {
+        if !value.can_fail() || !matches!(self.goal, Goal::Operators(care) if care >= Care::SparesValues) {
+            return value;
+        }
+        let (fails, ty) =
+            (Expr::Call { function: Function::Fails, args: vec![value.clone()], ty: Type::Bool }, value.ty());
+        Expr::Call { function: Function::Case, args: vec![fails, Expr::null(ty), value], ty }
     }
 
     fn unmarked(&self, plan: &Plan) -> Plan {
@@ -138,7 +150,8 @@ impl<'a> Trace<'a> {
             Plan::Keep { input, columns } => self.rows(input, wanted)?.keep(columns.clone()),
             Plan::Extend { input, column, value } => {
                 let value = self.plain(value);
-                self.rows(input, wanted.with(&HashMap::from([(*column, value.clone())])))?.extend(*column, value)
+                self.rows(input, wanted.with(&HashMap::from([(*column, self.as_asked(value.clone()))])))?
+                    .extend(*column, value)
             }
             Plan::Filter { input, conditions } => self.filtered(input, conditions, wanted)?,
             Plan::Join { kind, left, right, on } => self.joined(*kind, [left, right], on, wanted)?,
@@ -221,7 +234,8 @@ impl<'a> Trace<'a> {
             _ => (on.clone(), vec![]),
         };
         let is_plain = kind == JoinKind::Inner && marked.as_ref().is_some_and(|(mark, _)| !mark.is_lateral);
-        let undropped = (is_plain && care == Care::None).then(|| self.undropped(right, &links, &wanted)).flatten();
+        let undropped =
+            (is_plain && care < Care::KeepsGuards).then(|| self.undropped(right, &links, &wanted)).flatten();
         let has_dropped = undropped.is_some();
         let ours =
             self.rows(left, wanted.clone().before_joining(kind, undropped.unwrap_or_else(|| open.clone()), &links))?;

@@ -22,10 +22,17 @@ impl Trace<'_> {
             // A sum or a rank would change with the rows below it, unless nothing reads it any more.
             rows = algebra::prune(rows.keep(needed.clone()));
             if !self.relax(&mut rows, keys.clone()) {
-                return has_changed.then(|| self.unmarked(&rows));
+                break;
             }
             has_changed = true;
         }
+        let mut rows = has_changed.then(|| self.unmarked(&rows))?;
+        rows.walk_mut(&mut |node| {
+            if let Plan::Extend { value, .. } = node {
+                *value = self.as_asked(value.clone());
+            }
+        });
+        Some(rows)
     }
 
     /// Takes the marked filters out, and has each marked inner join keep the side that has the `keys`. Says whether there was any.
