@@ -182,7 +182,7 @@ impl Dataflow {
                     let is_encoded =
                         goal == Goal::Merge && stages.len() == 1 && matches!(combine, Some(Plan::Aggregate { .. }));
                     // That a cached piece is lost must show before any row is sent.
-                    let may_be_lost = step.inputs.values().any(|it| matches!(it, Input::Cached(it) if !it.is_merged()));
+                    let may_be_lost = step.reads_cached_pieces();
                     let task = ShardTask::new(step, combine, source.clone(), is_encoded);
                     // Captures, and scenarios on the term executor, turn to other plans when memory is short.
                     let is_plain = goal == Goal::Answer && (!self.is_awaited || executor == Executor::Tables);

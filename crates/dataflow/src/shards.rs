@@ -281,6 +281,10 @@ impl cluster::Task for ShardTask {
         self.step.is_awaited().then(|| self.step.pool().lane)
     }
 
+    fn needs_first_holder(&self) -> bool {
+        self.step.reads_cached_pieces()
+    }
+
     async fn run(&self, shard: Shard) -> cluster::Result<Output> {
         self.run_together(&[shard]).await
     }

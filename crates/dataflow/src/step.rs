@@ -299,6 +299,11 @@ impl Step {
         self.priority == Priority::Interactive && self.inputs.values().map(Input::rows).sum::<u64>() <= BRIEF_TERMS
     }
 
+    /// Those of a cached table that lies beside its shards.
+    pub fn reads_cached_pieces(&self) -> bool {
+        self.inputs.values().any(|input| matches!(input, Input::Cached(table) if !table.is_merged()))
+    }
+
     pub fn waits_for_others(&self) -> bool {
         self.inputs.values().any(|input| matches!(input, Input::Waves(_)))
     }

@@ -75,7 +75,9 @@ impl Gatherer {
         if let Some(lane) = task.lane() {
             let is_new = self.peers.door.approach(lane, ticket).boxed().await;
             let is_of_all = shards.len() == self.catalog.view().map.shard_count() as usize;
-            turnout = Some(self.peers.door.enter(lane, ticket, is_new, is_of_all)?);
+            let entered = self.peers.door.enter(lane, ticket, is_new, is_of_all)?;
+            let usual_lateness = entered.usual_lateness.filter(|_| !task.needs_first_holder());
+            turnout = Some(Turnout { usual_lateness, ..entered });
         }
         if latency == LatencyClass::Batch {
             ticket.let_in();

@@ -34,6 +34,11 @@ pub trait Task: Send + Sync + 'static {
         None
     }
 
+    /// Whether it reads what only the holder that is asked first has in memory. That one does not give it back when it is late.
+    fn needs_first_holder(&self) -> bool {
+        false
+    }
+
     /// Runs one shard.
     async fn run(&self, shard: Shard) -> Result<Self::Output>;
 

@@ -186,6 +186,8 @@ pub enum Job {
     Toil(Vec<u64>),
     /// Takes a node's one core for a while.
     Scan,
+    /// The same, of what only first holders have.
+    ScanOfPieces,
     /// Reads each shard's segments. The replicated ones are needed even to decode it, as a stage's manifests are.
     Consult(Vec<Segment>),
 }
@@ -204,8 +206,12 @@ impl Task for Work {
         Ok(encode(&self.job))
     }
 
+    fn needs_first_holder(&self) -> bool {
+        matches!(self.job, Job::ScanOfPieces)
+    }
+
     fn lane(&self) -> Option<crate::Lane> {
-        matches!(self.job, Job::Scan).then_some(0)
+        matches!(self.job, Job::Scan | Job::ScanOfPieces).then_some(0)
     }
 
     async fn run(&self, shard: Shard) -> Result<Output> {
@@ -217,7 +223,7 @@ impl Task for Work {
                     .push(self.node.replicator.stage_bytes(write, Place::Shard(shard), encode(&number)).await?);
             }
             Job::Toil(ref seconds) => super::gathering::toil(&self.node, shard, seconds[shard as usize]).await,
-            Job::Scan => super::shedding::scan(&self.node).await,
+            Job::Scan | Job::ScanOfPieces => super::shedding::scan(&self.node).await,
             Job::Consult(ref segments) => consult(&self.node, segments, Place::Shard(shard)).await?,
             Job::Read(id) => {
                 let (snapshot, mut numbers) =

@@ -177,3 +177,24 @@ async fn a_node_that_is_cut_off_says_so_quickly() {
     sleep(Duration::from_secs(1)).await;
     assert!(node.peers.check_in_touch().await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_holder_keeps_the_work_that_no_other_can_do() {
+    let world = start().await;
+    let node = world.serving(0).unwrap();
+    SLOW.set(vec!["5".into()]);
+    let mut asked = JoinSet::new();
+    for _ in 0..100 {
+        let (node, ticket) = (node.clone(), Ticket::new("ada", Duration::ZERO));
+        asked.spawn(async move {
+            let work = Arc::new(Work { node: node.clone(), job: Job::ScanOfPieces });
+            node.gatherer
+                .gather_for(&ticket, work, &all_shards(&node), LatencyClass::Unhedged)
+                .await
+                .unwrap()
+                .node_count()
+        });
+        sleep(Duration::from_millis(2000 / CAPACITY)).await;
+    }
+    assert_eq!(asked.join_all().await, [6; 100]);
+}
