@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 999 are mended, and 45 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1000 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -743,6 +743,7 @@ Each has a page: how it showed, its cause, its fix and its test. 999 are mended,
 | [One bad inode in a voter's folder leaves four voters for good, and each write takes ten seconds](bad_inode_of_a_voters_log_folder_slows_every_write.md) |  |
 | [A bad sector in a voter's log leaves five nodes with four voters for good](bad_sector_in_a_voters_log_is_never_mended.md) | Such a log keeps the room that was allocated for it. |
 | [A bad sector in `voter/membership` keeps a node from starting](bad_sector_in_the_membership_keeps_a_node_from_starting.md) |  |
+| [A client could not cancel its statement on a node that drained](cancel_does_not_reach_a_draining_node.md) | A load balancer that only tries to connect to that port takes a draining node for ready. `/readyz` is as before. |
 | [Nothing stops a capture or clone that waits for a restarted holder](capture_cannot_be_stopped_while_a_holder_reads.md) |  |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | Such a commit may copy files that are shed again once the holder has read its own. |
 | [Queries on pg_catalog and statements on users ignore the session's `unreachable_timeout`](catalog_query_ignores_unreachable_timeout.md) | A query that first waits for its turn and then computes without a break can take up to 40 s in all. |

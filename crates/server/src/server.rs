@@ -102,14 +102,23 @@ impl Server {
 
     /// Speaks the PostgreSQL protocol on the listener from now on.
     pub fn serve_sql(self: &Arc<Self>, listener: TcpListener) {
-        tokio::spawn(self.clone().accept(listener, wire::serve));
+        let server = self.clone();
+        tokio::spawn(async move {
+            server.accept(&listener, wire::serve).await;
+            let reason = shutting_down().message;
+            tokio::select! {
+                () = server.tasks.wait() => {}
+                () = wire::turn_away(listener, &server.access, Some(&server), &reason) => {}
+            }
+        });
     }
 
     /// Speaks HTTP on the listener from now on: HTTPS, unless the node is on loopback alone.
     pub fn serve_http(self: &Arc<Self>, listener: TcpListener) {
         let routes = http::routes(self);
         let serve = move |server, arrival| http::serve(server, routes.clone(), arrival);
-        tokio::spawn(self.clone().accept(listener, serve));
+        let server = self.clone();
+        tokio::spawn(async move { server.accept(&listener, serve).await });
     }
 
     /// Takes no more statements, and waits for the running ones. Says whether they all ended in time.
@@ -120,11 +129,16 @@ impl Server {
     }
 
     async fn accept<F: Future<Output = ()> + Send + 'static>(
-        self: Arc<Self>,
-        listener: TcpListener,
+        self: &Arc<Self>,
+        listener: &TcpListener,
         serve: impl Fn(Arc<Server>, Arrival) -> F,
     ) {
-        while let Some(accepted) = self.draining.run_until_cancelled(self.next_socket(&listener)).await {
+        loop {
+            let accepted = tokio::select! {
+                biased;
+                () = self.draining.cancelled() => return,
+                accepted = self.next_socket(listener) => accepted,
+            };
             match accepted {
                 Ok(arrival) => scheduler::spawn_detached(self.tasks.track_future(serve(self.clone(), arrival))),
                 Err(error) => {

@@ -170,7 +170,7 @@ async fn advise_clients(
     while let Ok(Some(words)) = advice.wait_for(Option::is_some).await.map(|words| words.clone()) {
         let listener = listen(sql).await?;
         tokio::select! {
-            () = server::turn_away(listener, access, &words) => {}
+            () = server::turn_away(listener, access, None, &words) => {}
             _ = advice.wait_for(Option::is_none) => {}
         }
     }

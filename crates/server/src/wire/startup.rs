@@ -61,11 +61,12 @@ pub async fn greet(server: Arc<Server>, Arrival { stream, client, ticket }: Arri
     server.draining.run_until_cancelled(greeting).await??.ok()?
 }
 
-/// For a node that cannot serve yet: ends every connection with this reason, until the future is dropped.
-pub async fn turn_away(listener: TcpListener, access: &Access, reason: &str) {
+/// For a node that cannot serve: ends every connection with this reason, until the future is dropped. The `server`'s statements
+/// can still be cancelled.
+pub async fn turn_away(listener: TcpListener, access: &Access, server: Option<&Server>, reason: &str) {
     const CLIENTS_MAX: usize = 64;
-    let refuse = async |stream| {
-        if let Ok(Some(Negotiated { stream, .. })) = negotiate(access, None, stream).await {
+    let refuse = |stream| async move {
+        if let Ok(Some(Negotiated { stream, .. })) = negotiate(access, server, stream).await {
             Socket::new(stream).0.close(Error::new(Code::new(b"57P03"), reason).into()).await;
         }
     };

@@ -1,6 +1,7 @@
 //! What an operator sees and does: metrics, health, the log of statements, and a drain.
 
 use std::fs::File;
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use crate::WHATIF;
 use crate::clients::prepared_service;
 use crate::http::Http;
 use crate::protocol::{ENDLESS, prepare_endless};
-use crate::raw::{Raw, TIMEOUT, message, query};
+use crate::raw::{Raw, TIMEOUT, message, packet, query, startup};
 
 fn wait_for_metric(http: &Http, line: &str) {
     let deadline = Instant::now() + TIMEOUT;
@@ -91,6 +92,22 @@ fn a_drain_lets_running_statements_finish_and_sends_idle_clients_away() {
 
     service.restart(0).unwrap();
     assert_eq!(service.connect(0).unwrap().execute("SELECT count(*) FROM t").unwrap().scalar(), Some("1"));
+}
+
+#[test]
+fn a_node_that_drains_takes_a_cancel_request_and_no_client() {
+    let mut service = Service::start(WHATIF, 1).unwrap();
+    service.connect(0).unwrap().execute("CREATE TABLE t (a integer)").unwrap();
+    let address = service.addresses().remove(0);
+    let [mut idle, mut busy] = [(); 2].map(|()| Raw::connect(&address));
+    busy.exchange(&[query("COPY t FROM STDIN")], b'G');
+    service.terminate(0).unwrap();
+    assert_eq!(idle.exchange(&[], b'E'), ["E 57P01"]);
+    let newcomer = || Raw { stream: TcpStream::connect(&address).unwrap(), key: vec![] };
+    assert_eq!(newcomer().exchange(&[startup("whatif", "whatif")], b'E'), ["E 57P03"]);
+    newcomer().send(&[packet(&[&80877102u32.to_be_bytes(), &busy.key[..]].concat())]);
+    assert_eq!(busy.exchange(&[], b'E'), ["E 57014"]);
+    assert!(service.wait_for_exit(0).unwrap().success());
 }
 
 #[test]
