@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1000 are mended, and 45 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1009 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -413,6 +413,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1000 are mended
 | [A rerun missed an error beside a constant that its scenario had assigned](rerun_folds_an_assigned_constant.md) | Such a rerun reads the column that it overwrites, and tests conditions on it row by row. |
 | [A rerun took a parameter's default from the old time zones](rerun_keeps_a_default_of_the_old_time_zone.md) |  |
 | [A node that restarts during a slow commit can take a snapshot without it, just after it was acknowledged](restarted_bystander_misses_an_acknowledged_change.md) |  |
+| [A restored cluster answered by time zones that its original had superseded](restore_goes_back_to_superseded_time_zones.md) | One optional field in a backup's record. |
+| [A view from a backup of version 0.4 could show another column just after the restore](restored_view_is_read_before_it_is_migrated.md) | A text whose questions crash the migration is refused until it is made again. |
 | [A resumed read through a store that ignores ranges loaded its first rows twice](resumed_read_doubles_rows.md) |  |
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
 | [A few conjuncts of a change were tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) |  |
@@ -711,6 +713,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1000 are mended
 | [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
 | [A capture that is made beside a `PURGE` and a reload has the erased rows](reload_lets_a_capture_bring_back_purged_rows.md) | After a plain `DROP TABLE` such a statement gets `42P01`, where it used to commit a capture without its table. |
 | [`RESET ALL` undoes `SET ROLE`, so a pool's connection gets its login's rights back](reset_all_gives_up_the_role.md) |  |
+| [The audit line of a `RESTORE` listed none of its relations](restore_is_logged_without_relations.md) |  |
 | [A purge that is finished after a restore goes by the settings of whoever restores](restored_purge_ignores_its_settings.md) |  |
 | [A purge that a backup fell into is never finished, if the restoring node dies during its commit](restored_purge_is_lost_with_the_restoring_node.md) |  |
 | [A backup that falls inside a `PURGE` restores a capture that keeps the erased customer](restored_purge_is_never_finished.md) | A new field in a backup's record. |
@@ -723,6 +726,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1000 are mended
 | [An analyst whose `SELECT` was revoked reads the table again once it is dropped, if she has a transaction open](revoked_owner_reads_a_dropped_table.md) | One more look-up for an analyst's rerun. |
 | [An analyst whose `SELECT` was revoked reads the table, if it is dropped while a lone statement of hers runs](revoked_owner_reads_a_table_dropped_during_her_statement.md) | One more look-up for an analyst's rerun. |
 | [With `--etcd`, the nodes of a second cluster, with other credentials, joined the first](second_cluster_on_one_etcd_joins_the_first.md) |  |
+| [A second recovery kept purged rows on the disks, if a node had missed both](second_recovery_keeps_purged_rows.md) |  |
 | [One analyst's query spilled until the disk was full](spills_fill_the_disk.md) | A query that would spill more than half of the free room is refused, an administrator's too. |
 | [While one node's disk is stalled, purged rows stay on the disks of all the others](stalled_disk_keeps_purged_rows_on_all_other_disks.md) | Each pass copies the list of writes and of superseded manifests. |
 | [A stranger takes 500 MiB of a node with HTTP headers that never end](strangers_http_headers_take_memory.md) | Longer headers get 431. |
@@ -773,6 +777,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1000 are mended
 | [A larger cluster at one seed's address had every node of a sound cluster exit](larger_cluster_at_one_seed_turns_all_away.md) | A node on the wrong folder that meets only one of several seeds waits until it has met more, and only then exits. |
 | [A read was refused beside two stranded holders, if the third lacked any other segment of the shard](last_holder_declines_for_stranded_ones.md) | For a segment that is lost, `WI002` comes later by a search on each of the other holders, also when those know that they lack it: a second each, or the whole `unreachable_timeout` on the coordinator. |
 | [A retirement that reached the catalog late retired the next node at that address](late_retirement_retires_the_replacement.md) |  |
+| [A node that limps was struck off before it had retired](limping_node_is_struck_off_before_it_has_retired.md) |  |
 | [A load from several files waited for another node's stalled disk, if others committed meanwhile](load_from_files_waits_for_a_stalled_disk.md) | A few more pings. |
 | [A lone node's sound catalog was refused for good after a spell under version 0.2](lone_catalog_is_refused_after_going_back_to_0_2.md) |  |
 | [A shuffling read was refused when two disks were emptied in turn and a third node was killed](long_read_is_refused_across_successive_losses.md) | A node asks the holders about such segments in each audit, and in each pass of repair but the first that finds them. After a loss it copies some that are garbage a moment later. An audit just after a drop or a replacement takes a heartbeat. |
@@ -812,6 +817,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1000 are mended
 | [A portal between two fetches computed on past its timeout and a cancel](resting_portal_computes_past_timeout_and_cancel.md) | The next fetch of such a portal gets `57014`. Only the session's own node is watched: see [what is open](more_small_differences_from_postgresql.md). |
 | [Neither a cancel nor a timeout stopped a portal between two fetches if only other nodes computed for it](resting_portal_keeps_other_nodes_busy.md) | So does a wave's wait for a permit or for a silent node, as it would in a fetch. |
 | [After a cluster's catalog was restored from a backup, no table could be dropped, listed or purged](restored_etcd_blocks_every_drop.md) | A node that has searched for a manifest for half a second also asks its three holders, twice a second. A statement waits that long for each lost one that it needs. |
+| [A retiring node exited under a write that was still reading](retirement_cuts_off_a_write_that_is_still_reading.md) |  |
 | [After all voters were paused, the nodes' retries keep them down](retries_keep_paused_voters_down.md) | A node that alone can reach the voters, while its three delegates answer it and cannot, loses its lease. |
 | [Every user but `whatif` got `WI002` after the node's timeout, whatever the session's was](rights_are_renewed_with_the_nodes_timeout.md) |  |
 | [A clean restart of one of three nodes gave writes `40003` at once](rolling_restart_puts_writes_in_doubt.md) | A write whose copies never come to count gets its `40003` later, and its node sends up to ten heartbeats a second meanwhile. |
@@ -823,6 +829,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1000 are mended
 | [On three nodes in three zones, the loss of one has every query that shuffles refused, after 50 s](shuffle_is_refused_on_three_nodes_with_one_down.md) |  |
 | [On a busy cluster, a shuffle could be refused for two full disks](shuffle_refused_for_full_disks_on_a_busy_cluster.md) |  |
 | [A shuffle can take ten seconds to notice a fault](shuffle_takes_ten_seconds_to_notice_a_fault.md) | A node that answers no ping for a second, or gets no write done for three, may cost a young round, twice at most in one shuffle. Rounds of over 150 ms cause pings and synced probes. |
+| [The first `SIGTERM` ended a retiring node's statements at once](sigterm_gives_a_retiring_nodes_statements_no_time.md) |  |
 | [A holder that fell silent and then lost its connection is not asked again](silent_holder_is_never_asked_again.md) |  |
 | [With two nodes in trouble, a read in the simulation took 2.2 s](simulated_read_takes_over_two_seconds.md) |  |
 | [A node with a slow disk is not put aside while queries spill](slow_disk_is_not_noticed_while_a_query_spills.md) | None. While a single spill keeps growing, the disk still passes for busy, since it may be. |
@@ -835,6 +842,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1000 are mended
 | [A stalled disk stops the schedules of its node's captures](stalled_disk_stops_its_nodes_schedules.md) | A statement that writes to a scheduled capture through an ailing node may have to start again. |
 | [On six nodes, the successor of a voter whose disk stalls is promoted and removed again and again](stalled_voters_successor_is_removed_again_and_again.md) |  |
 | [On a starved machine, a write just after the loss of two voters was refused](starved_cluster_refuses_a_write_after_two_losses.md) | While learners fail one after another, a write is refused after 50 s and not 28. |
+| [The statements on a node that limps could not be listed or stopped](statement_on_a_limping_node_cannot_be_seen_or_stopped.md) | Such a listing waits for a node that limps. |
 | [An empty node took notice of another cluster's write, and then stopped all of its own](strangers_notice_stops_a_sound_cluster.md) |  |
 | [A node that had been struck off gave `WI002` at once, for a shuffle](struck_off_node_refuses_a_shuffle_at_once.md) |  |
 | [A retired node that woke to find itself off the map gave `WI002` at once, and not after the timeout](struck_off_node_refuses_at_once.md) |  |
@@ -939,6 +947,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1000 are mended
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) |  |
+| [A backup of over a thousand names could not be restored on an operator's own etcd](large_backup_cannot_be_restored_on_an_own_etcd.md) |  |
 | [A `MERGE` of 600,000 short rows gets `53200` on 512 MiB](large_merge_is_refused_for_memory.md) | None for what fitted. Each lot reads the table again, and may write its files again. |
 | [Large questions in a scenario's statements are asked again and again, until it is refused](large_questions_are_asked_again_until_the_scenario_is_refused.md) | The questions of one capture's statements are in memory together, as in 0.4. A larger one than that quarter is still asked at each point for a second capture. |
 | [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | None where a shard fits. Each portion reads a join's other side again. |

@@ -8,7 +8,7 @@ Found by: a tester (a model) of recovery
 
 **Cause.** While a node may be on the other side of a recovery, `unsettled_recovery` in `control/controller.rs` kept every manifest from before it, even one that neither side names.
 
-**Fix.** It keeps only those that had a name at the recovery. Heartbeats count the recoveries, and all is still kept for a node that has missed an earlier recovery too.
+**Fix.** It keeps only those that had a name at the recovery. Heartbeats count the recoveries, and for a node that has missed an earlier one too it keeps [all since the last purge](second_recovery_keeps_purged_rows.md).
 
 **Test.** `files_that_lost_their_name_before_a_recovery…` in `simulation/keeping.rs`.
 

@@ -26,7 +26,7 @@ use crate::gather::receipt::Complete;
 use crate::gather::task::{Handler, Task};
 use crate::machine::Machine;
 use crate::node::Node;
-use crate::placement::{losses_survived, voters_for_a_change};
+use crate::placement::{Member, losses_survived, voters_for_a_change};
 use crate::replication::given_up;
 use crate::transport::grpc;
 use crate::transport::latency::{LatencyClass, PingTimeout};
@@ -49,6 +49,8 @@ pub struct Cluster {
     ticket: Option<Arc<Ticket>>,
     ping_timeout: PingTimeout,
     preferred: Arc<BTreeSet<String>>,
+    /// Each statement that is to write has a clone of the inner one.
+    writers: Arc<Arc<()>>,
 }
 
 impl Cluster {
@@ -67,6 +69,7 @@ impl Cluster {
             ticket: None,
             ping_timeout: PingTimeout::Long,
             preferred: Arc::default(),
+            writers: Arc::default(),
         })
     }
 
@@ -150,24 +153,32 @@ impl Cluster {
         self.node.answerers.write().insert(topic, Box::new(answer));
     }
 
-    /// Puts a question to every node that is up, this one too. Gives each one's peer address, and its answer unless it is silent.
+    /// Puts a question to every node that is up or limps, and to this one. Gives each one's peer address, and its answer unless it
+    /// is silent.
     pub async fn broadcast(&self, topic: &str, question: Bytes) -> Vec<(String, Option<Bytes>)> {
+        self.ask_members(topic, question, |it| it.is_up() || it.is_limping || it.address == self.address()).await
+    }
+
+    async fn ask_members(
+        &self,
+        topic: &str,
+        question: Bytes,
+        is_asked: impl Fn(&Member) -> bool,
+    ) -> Vec<(String, Option<Bytes>)> {
         let view = self.node.catalog.view();
-        let requests = view
-            .map
-            .up()
-            .map(|node| (node, Request::Ask { topic: topic.into(), question: question.clone() }))
-            .collect();
+        let asked = Vec::from_iter(view.map.members.iter().filter_map(|(node, it)| is_asked(it).then_some(*node)));
+        let request = Request::Ask { topic: topic.into(), question };
+        let requests = asked.iter().map(|&node| (node, request.clone())).collect();
         let mut replies = self.node.peers.broadcast(&view, requests, BROADCAST_PING_TIMEOUT).await;
         let answer = |reply| if let Reply::Answer(answer) = reply { Some(answer) } else { None };
-        view.map.up().map(|node| (view.map.address(node).into(), replies.remove(&node).and_then(answer))).collect()
+        asked.into_iter().map(|node| (view.map.address(node).into(), replies.remove(&node).and_then(answer))).collect()
     }
 
     /// A broadcast that has others wait for this node, and so is not made once that has stepped aside. Tells whether it was.
     pub async fn ask_to_wait(&self, topic: &str, question: Bytes) -> bool {
         let may_ask = !self.has_stepped_aside();
         if may_ask {
-            self.broadcast(topic, question).await;
+            self.ask_members(topic, question, Member::is_up).await;
         }
         may_ask
     }
@@ -248,9 +259,14 @@ impl Cluster {
         self.node.retired().await;
     }
 
-    /// Returns once this node coordinates no write.
+    /// To be held by a statement that is to write, since it may read for long before it begins to.
+    pub fn intend_to_write(&self) -> Arc<()> {
+        Arc::clone(&self.writers)
+    }
+
+    /// Returns once this node coordinates no write, and intends none.
     pub async fn writes_ended(&self) {
-        while !self.node.catalog.running_writes.lock().is_empty() {
+        while Arc::strong_count(&*self.writers) > 1 || !self.node.catalog.running_writes.lock().is_empty() {
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }

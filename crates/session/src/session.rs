@@ -424,6 +424,9 @@ impl Session {
             Command::Deallocate(None) => "DEALLOCATE ALL",
             Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
             command => {
+                let is_export = matches!(command, Command::CopyTo(copy) if copy.path.is_some());
+                let _writer = (is_export || Writes::of(command) != Writes::Nothing)
+                    .then(|| self.dataflow.cluster.intend_to_write());
                 self.assume_role().await?;
                 if Writes::of(command) == Writes::Alone {
                     self.commit_early().await?;
@@ -440,7 +443,7 @@ impl Session {
                 // A copy that awaits its data has written nothing yet.
                 let has_ended = outcome.as_ref().is_ok_and(|outcome| !matches!(outcome, Outcome::CopyIn(_)));
                 self.has_committed |= has_ended && call.is_autocommit && Writes::of(command) != Writes::Nothing;
-                self.has_committed |= has_ended && matches!(command, Command::CopyTo(copy) if copy.path.is_some());
+                self.has_committed |= has_ended && is_export;
                 return outcome;
             }
         };

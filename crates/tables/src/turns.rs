@@ -143,6 +143,7 @@ mod tests {
         while !nodes[2].has_stepped_aside() {
             nodes[2].leave().await;
         }
+        assert!(nodes[2].broadcast("any", Bytes::new()).await.iter().any(|(asked, _)| *asked == seeds[2]));
         for (node, reserves) in [(&nodes[0], true), (&nodes[2], false)] {
             let turn = Turn::new(node.clone(), Arc::default(), true);
             for _ in 0..=LOSSES_BEFORE_RESERVING {

@@ -131,14 +131,15 @@ impl Node {
             }
         };
         tracing::info!(is_retired, "draining");
-        let drained = async {
-            // Nothing hurries a node that retires, so its loads and captures get the time that they need.
-            if is_retired {
-                tokio::select! {
-                    _ = self.server.drain(Duration::MAX) => {}
-                    () = cluster.writes_ended() => {}
-                }
+        // Until a signal comes, nothing hurries a node that retires, so its loads and captures get the time that they need.
+        if is_retired {
+            tokio::select! {
+                stopped = process::stop_signal() => stopped?,
+                _ = self.server.drain(Duration::MAX) => {}
+                () = cluster.writes_ended() => {}
             }
+        }
+        let drained = async {
             let is_clean = self.server.drain(self.drain).await;
             if is_retired {
                 cluster.empty_store().await;

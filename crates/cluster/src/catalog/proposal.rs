@@ -124,7 +124,10 @@ impl CatalogClient {
     ///
     /// If another's proposal was in the way, that is enacted instead. As ever, only what `swap` reads can tell.
     pub async fn swap(&self, swap: Transaction, meanwhile: Transaction) -> Result<Outcome> {
-        let Transaction { expected, mut changes, reads, ledger_entry, names_digest, .. } = swap;
+        let Transaction { mut expected, mut changes, reads, ledger_entry, names_digest, .. } = swap;
+        // Many names may take their files from one source, and a `Weight` does not count that.
+        expected.sort_unstable();
+        expected.dedup();
         let proposer = self.context.settings.incarnation;
         let entry = format!("{}{proposer:x}-{}", record::LEDGER_ENTRIES, self.swaps_begun.fetch_add(1, Relaxed));
         changes.push((entry.clone(), Some(encode(&ledger_entry))));

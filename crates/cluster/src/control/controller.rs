@@ -383,7 +383,10 @@ impl Controller<'_> {
         let no_copy_is_missing = *map == *view.map && holders.iter().all(is_whole);
         let gone = map.members.iter().filter(|(id, member)| {
             let is_drained = self.standing(member).is_some_and(|it| it.is_drained && it.member == Some(**id));
-            member.retiring && !member.is_up() && !holders.contains(id) && (is_drained || no_copy_is_missing)
+            // One that limps is down, but still has statements to end and files to remove.
+            let is_heard = self.heartbeats.get(&member.address).is_some_and(|heard| heard.silent_by.is_none());
+            let runs = member.is_up() || (member.is_limping && is_heard);
+            member.retiring && !runs && !holders.contains(id) && (is_drained || no_copy_is_missing)
         });
         let gone: Vec<_> = gone.map(|(&id, member)| (id, member.address.clone())).take(STRUCK_OFF_MAX).collect();
         for (id, address) in gone {
@@ -469,8 +472,9 @@ impl Controller<'_> {
         let heard = staying.map(|member| self.heartbeats.get(&member.address));
         let unheard = heard.filter(|heard| heard.is_none_or(|heard| heard.stamp < recovered));
         let seen = unheard.map(|heard| heard.map_or(0, |heard| heard.heartbeat.recoveries)).min()?;
-        let earliest = if outcome.recoveries() > seen + 1 { 0 } else { recovered };
-        (outcome.stamp(record::RENOUNCED) < recovered).then_some(Parting { earliest, latest: recovered })
+        let purged = outcome.stamp(record::RENOUNCED);
+        let earliest = if outcome.recoveries() > seen + 1 { purged } else { recovered };
+        (purged < recovered).then_some(Parting { earliest, latest: recovered })
     }
 
     /// Where the catalog may have been recovered from the log of a voter that has fallen silent. It is far likelier dead, so

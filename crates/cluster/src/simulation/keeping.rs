@@ -672,3 +672,54 @@ async fn a_disk_that_stalls_while_it_collects_keeps_nothing_on_the_others() {
     let others = world.nodes().into_iter().filter(|index| *index != rack[0]);
     assert!(others.flat_map(|index| world.segments_on(index)).all(|segment| !segments.contains(&segment)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_second_recovery_keeps_nothing_that_was_purged_before_it() {
+    let world = loaded(7).await;
+    let recover = |epoch: u64| world.catalog.lock().run(&Transaction::default().put(record::EPOCH, &epoch)).unwrap();
+    let writer = node(&world, 0);
+    let old = load(&writer, "old").await;
+    let reader = writer.manifests.lookup("old").await.unwrap();
+    world.kill(6);
+    sleep(MINUTE).await;
+    recover(1);
+    drop_name(&writer, "old").await;
+    crate::replication::given_up::renounce(&writer.catalog).await.unwrap();
+    sleep(MINUTE).await;
+    recover(2);
+    drop(reader);
+    sleep(MINUTE).await;
+    assert!(old.iter().all(|segment| world.copies_of(segment) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_limps_as_it_retires_stays_on_the_map_until_it_leaves_or_dies() {
+    for dies in [false, true] {
+        let world = loaded(7).await;
+        let (limper, other) = (node(&world, 6), node(&world, 0));
+        // So that it does not end by itself.
+        world.harm(6, |machine| machine.is_unlistable = true);
+        limper.catalog.set_fitness(record::Fitness::Limping);
+        retire(&other.catalog, &address(6)).await.unwrap();
+        sleep(MINUTE / 3).await;
+        assert!(other.catalog.view().map.find(&address(6)).is_some());
+        if dies {
+            world.kill(6)
+        } else {
+            limper.catalog.set_fitness(record::Fitness::Leaving)
+        }
+        sleep(MINUTE / 3).await;
+        assert!(other.catalog.view().map.find(&address(6)).is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_counts_once_however_many_names_of_a_commit_take_its_files() {
+    let world = loaded(5).await;
+    let writer = node(&world, 0);
+    let source = writer.manifests.lookup("table").await.unwrap().unwrap();
+    let names = 0..crate::catalog::OPERATIONS_MAX / 3;
+    let changes = || names.clone().map(|name| (name.to_string(), Change::Alias(source.clone()))).collect();
+    let write = writer.committer.begin("0", Bytes::new()).await.unwrap();
+    write.commit(vec![], async |_| Ok(Decision { changes: changes(), ..Decision::default() })).await.unwrap();
+}

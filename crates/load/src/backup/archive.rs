@@ -42,6 +42,9 @@ pub(super) struct Backup {
     /// Those that may have had captures left to refresh, each with who sent it.
     #[serde(default)]
     pub purges: Vec<(String, Purge)>,
+    /// The edition of the time zones' rules that its cluster had noted.
+    #[serde(default)]
+    pub time_zones: Option<Bytes>,
 }
 
 /// Names some bytes.

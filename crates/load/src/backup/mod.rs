@@ -33,8 +33,10 @@ use crate::loader::Loader;
 
 /// The value that has the instant of the latest backup.
 const LAST_BACKUP: &str = "last_backup";
+/// The value that has the latest edition of the time zones' rules.
+pub const TIME_ZONES: &str = "time_zones";
 /// The values that each cluster has for itself. With the first, whoever restores can still sign in.
-const OWN_VALUES: [&str; 4] = ["user/whatif", "time_zones", LAST_BACKUP, Names::LAST_RESTORE];
+const OWN_VALUES: [&str; 4] = ["user/whatif", TIME_ZONES, LAST_BACKUP, Names::LAST_RESTORE];
 /// How often a backup goes over its files, of which the last time must find them all.
 const PASSES_MAX: usize = 4;
 /// By how much `taken_at` may be early.
@@ -153,6 +155,7 @@ async fn save(call: &Call, loader: &Loader, archive: &Archive, path: &str, mark:
             bytes,
             names,
             values,
+            time_zones: snapshot.values().find_map(|(key, value)| (key == TIME_ZONES).then(|| value.clone())),
             purges: notes
                 .iter()
                 .filter_map(|note| decode::<Note>(note).ok())
@@ -243,9 +246,15 @@ impl Restore {
         &self.backup.purges
     }
 
+    /// What the backup's cluster had under [`TIME_ZONES`].
+    pub fn time_zones(&self) -> Option<&Bytes> {
+        self.backup.time_zones.as_ref()
+    }
+
     /// Gives the cluster all that the backup holds.
     pub async fn commit(self, call: &Call) -> Result<()> {
         let (Restore { number, backup, write, staged, changes, .. }, cluster) = (self, &call.dataflow.cluster);
+        changes.keys().filter(|name| !tables::is_pin(name)).for_each(|name| call.transaction.note_named(name));
         publish::publish(call, write, staged, changes, &backup.values).await?;
         let taken_at = Value::Timestamp(backup.taken_at).to_text(Type::Timestamp).unwrap_or_default();
         call.notice(format!("restored backup {number}, of {taken_at} UTC"));
