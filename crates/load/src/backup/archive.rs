@@ -11,12 +11,16 @@
 //! other bytes, and all that a restore reads is checked.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cluster::{Segment, Shard};
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use tables::{Purge, UNREADABLE, encode};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use super::transfer::{Copied, each};
 use crate::files::shelf::Shelf;
@@ -24,6 +28,9 @@ use crate::loader::Loader;
 
 /// How many other backups may take a number while one tries to.
 const NUMBERS_TRIED_MAX: u64 = 16;
+/// An upload is overdue after this, and the time that its bytes take at the lowest rate.
+const UPLOAD_DELAY_MAX: Duration = Duration::from_secs(20);
+const UPLOAD_BYTES_PER_S_MIN: u64 = 256 << 10;
 
 /// What the catalog had at one instant.
 #[derive(Serialize, Deserialize)]
@@ -85,12 +92,18 @@ pub(super) fn before_any_backup(error: Error) -> Error {
 
 pub(super) struct Archive {
     path: String,
-    shelf: Shelf,
+    pub shelf: Shelf,
+    /// Is told of each upload that is overdue.
+    pub overdue: Arc<Notify>,
 }
 
 impl Archive {
     pub fn at(loader: &Loader, path: &str) -> Result<Archive> {
-        Ok(Archive { path: path.trim_end_matches('/').to_owned(), shelf: Shelf::at(loader, path)? })
+        Ok(Archive {
+            path: path.trim_end_matches('/').to_owned(),
+            shelf: Shelf::at(loader, path)?,
+            overdue: Arc::default(),
+        })
     }
 
     /// Writes those contents of one folder that it lacks, each of which comes with a way to read it. If it `verifies`, it
@@ -118,7 +131,17 @@ impl Archive {
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
-        self.shelf.put(key, bytes, true).await.map(drop).map_err(self.blame())
+        let allowed = UPLOAD_DELAY_MAX + Duration::from_secs(bytes.len() as u64 / UPLOAD_BYTES_PER_S_MIN);
+        let mut putting = Box::pin(self.shelf.put(key, bytes, true));
+        let put = match timeout(allowed, &mut putting).await {
+            Ok(put) => put,
+            Err(_) if self.shelf.is_on_s3() => {
+                self.overdue.notify_one();
+                putting.await
+            }
+            Err(_) => putting.await,
+        };
+        put.map(drop).map_err(self.blame())
     }
 
     /// Verified.

@@ -1,7 +1,7 @@
 //! Copying files between the cluster and an archive, each shard's by one of its holders.
 //!
 //! A node that cannot use the archive, as when that is a folder on another machine, leaves its shards to the coordinator. So does
-//! one that fails to copy them, or loses sight of the archive meanwhile.
+//! one that fails to copy them, loses sight of the archive meanwhile, or has an upload hang.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use exact::{Code, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tables::{from_cluster, moved_item};
-use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, OnceCell, Semaphore};
+use tokio::time::timeout;
 
 use super::archive::{Archive, Content, before_any_backup};
 use crate::loader::Loader;
@@ -59,6 +59,8 @@ pub(crate) struct Transfer {
     /// Set once it no longer does.
     #[serde(skip)]
     lost_archive: OnceCell<()>,
+    #[serde(skip)]
+    overdue: Arc<Notify>,
 }
 
 /// What has its copies in one shard.
@@ -90,6 +92,7 @@ impl Transfer {
             parts: BTreeMap::new(),
             sees_archive: OnceCell::new(),
             lost_archive: OnceCell::new(),
+            overdue: Arc::default(),
         }
     }
 
@@ -129,8 +132,10 @@ impl Transfer {
     async fn copy(&self, loader: &Loader, shard: Shard) -> Result<Copied> {
         let _permit = loader.loads.parts.permit().await?;
         let (Transfer { path, restoring, verifies, parts, .. }, worker) = (self.narrowed(&[shard]), loader.clone());
+        let overdue = self.overdue.clone();
         let work = async move {
-            let archive = Archive::at(&worker, &path)?;
+            let mut archive = Archive::at(&worker, &path)?;
+            archive.overdue = overdue;
             match restoring {
                 None => save(&worker, &archive, shard, &parts[&shard], verifies).await,
                 Some(moving) => stage(&worker, &archive, moving, shard, parts.into_values().collect()).await,
@@ -235,8 +240,7 @@ impl Job for Transfer {
         }
         let keep_looking = || async {
             let mut in_vain = 0;
-            while in_vain < LOOKS_IN_VAIN_MAX {
-                sleep(LOOK_TIMEOUT).await;
+            while in_vain < LOOKS_IN_VAIN_MAX && timeout(LOOK_TIMEOUT, self.overdue.notified()).await.is_err() {
                 in_vain = if look().await { 0 } else { in_vain + 1 };
             }
         };
@@ -247,7 +251,9 @@ impl Job for Transfer {
         };
         match copied {
             // The coordinator would take a file that may not be synced for a whole one.
-            Err(error) if error.code == Code::OUTCOME_UNKNOWN => Err(before_any_backup(error)),
+            Err(error) if error.code == Code::OUTCOME_UNKNOWN && !archive.shelf.is_on_s3() => {
+                Err(before_any_backup(error))
+            }
             // If the fault is not this node's, the coordinator meets it too, and names it.
             Err(error) if ![Code::UNREACHABLE, Code::OVERLOADED].contains(&error.code) => left,
             copied => copied,

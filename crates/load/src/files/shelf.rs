@@ -35,6 +35,11 @@ impl Shelf {
         Ok(Shelf(Place::Bucket(Bucket::new(loader.stores(), bucket)?, format!("{prefix}{slash}"))))
     }
 
+    /// There a file is synced as soon as it shows, even if its writer got an error.
+    pub fn is_on_s3(&self) -> bool {
+        matches!(self.0, Place::Bucket(..))
+    }
+
     /// The name and the size of each file in a folder.
     pub async fn sizes_in(&self, folder: &str) -> Result<HashMap<String, u64>> {
         if let Place::Bucket(bucket, prefix) = &self.0 {
