@@ -20,5 +20,5 @@ Only the last was built.
 Most statements run under a binder that refuses, so a place that nobody has thought of gives an error and no wrong date.
 Only one whose stored SQL has such a place runs with the month first, and only after its own words have passed with each view as a list of columns.
 
-Three parts have no statement's binder. A default and a sweep's values are computed as they are parsed, so they are parsed once more. A query on `pg_catalog` checks each value as it casts it.
+Three parts have no statement's binder. A default and a sweep's values are computed as they are parsed, so they are parsed once more. A sweep's string has no type yet, and counts as a date if it can be one. A query on `pg_catalog` checks each value as it casts it.
 A named scenario is bound anew for each capture, so its tree is checked for what any types could make a date.

@@ -209,9 +209,13 @@ impl<'a> Lookup<'a> {
     /// Gives the scope the columns that a view has today, and no rows.
     async fn add_columns_of(&mut self, view: &str) -> Result<()> {
         let stored = Resolver { dates: Dates::MonthFirst, omits_stored_sql: false, scenario: None, ..self.resolver };
-        let whole = Statement::parse(&format!("SELECT * FROM {}", language::quote_with_schema(view)))?;
-        let table = match crate::dispatch::describe(stored, &whole, 0).await {
-            Ok(described) => language::Table::of_fields(view, &described.fields.unwrap_or_default()),
+        let whole =
+            self.transaction.write_out_views(&format!("SELECT * FROM {}", language::quote_with_schema(view))).await?;
+        let table = match crate::dispatch::describe_at(stored, &Answer::question(&whole.text)?, &[], 1).await {
+            Ok((described, shape)) => {
+                self.scope.results.insert(view.to_owned(), shape);
+                language::Table::of_fields(view, &described.fields.unwrap_or_default())
+            }
             // It may have a column that fails, and that the statement does not read.
             Err(error) => self.transaction.find(view).await?.ok_or(error)?.entry.table.clone(),
         };

@@ -159,10 +159,12 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
     let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
     let tables = pinned_tables(call, old, origin, &create).await?;
-    if call.dates != Dates::MonthFirst {
-        // Only the new lines are the session's.
-        let added = CreateCapture::parse("CREATE CAPTURE c AS SELECT 1")?.allowing(sent)?;
-        bind(call, &tables, &added, &origin.captured_at).map_err(in_definition)?;
+    // Only the new lines are the session's.
+    for line in sent.chunks(1).filter(|_| call.dates != Dates::MonthFirst) {
+        let alone = CreateCapture::parse("CREATE CAPTURE c AS SELECT 1")?.allowing(line)?;
+        if let Some(refusal) = bind(call, &tables, &alone, &origin.captured_at).err().filter(Dates::is_refusal) {
+            return Err(in_definition(refusal));
+        }
     }
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(Capture::named(scope, &alter.name)?.1.parameters(), &altered.declaration.parameters)?;

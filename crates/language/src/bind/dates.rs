@@ -22,7 +22,7 @@ pub enum Dates {
     DayFirst,
     /// A literal or an argument whose order matters is refused too.
     Unambiguous,
-    /// The month is first, since only stored SQL can have such a date. But a sweep's input is the session's, wherever it is read.
+    /// The month is first, since only stored SQL can have such a date. But a sweep's input is the session's, wherever it is cast.
     AsStored,
 }
 
@@ -50,17 +50,22 @@ impl Dates {
         Err(Error::unsupported(what).with_hint("Write a date as 2026-04-01, or RESET DateStyle for this statement."))
     }
 
+    /// The same for a string of any type, which may be an array's.
+    pub(crate) fn check_untyped(text: String) -> Result<()> {
+        let mut parts = array_members(&text).into_iter().flatten().flatten().chain([text]);
+        parts.try_for_each(|part| Dates::check_unambiguous(&part, Type::Timestamptz))
+    }
+
     /// For a part of the statement that is known to be stored.
-    pub(super) fn in_stored_text(self) -> Dates {
+    pub fn in_stored_text(self) -> Dates {
         if self == Dates::MonthFirst { self } else { Dates::AsStored }
     }
 
-    pub(super) fn quoted(self, text: &str, ty: Type, is_input: impl Fn() -> bool) -> Result<Expr> {
+    pub(super) fn quoted(self, text: &str, ty: Type) -> Result<Expr> {
         match self {
             _ if !is_dated(ty) => {}
             Dates::DayFirst => return Ok(Expr::Literal(DateOrder::DayFirst.read(text, ty)?, ty)),
             Dates::Unambiguous => Dates::check_unambiguous(text, ty)?,
-            Dates::AsStored if is_input() => Dates::check_unambiguous(text, ty)?,
             Dates::AsStored | Dates::MonthFirst => {}
         }
         Expr::quoted(text, ty)
@@ -70,17 +75,13 @@ impl Dates {
         match &value {
             _ if self == Dates::MonthFirst || value.ty() != Type::Text || !is_dated(ty) => value.cast(ty),
             Expr::Literal(text, _) => {
-                text.to_text(Type::Text).map_or(Ok(Expr::null(ty)), |text| self.quoted(&text, ty, || is_input(&text)))
+                let Some(text) = text.to_text(Type::Text) else { return Ok(Expr::null(ty)) };
+                if self == Dates::AsStored && is_input(&text) { Dates::Unambiguous } else { self }.quoted(&text, ty)
             }
             _ if self == Dates::AsStored => value.cast(ty),
             _ => Err(refusal_of_cast()),
         }
     }
-}
-
-/// The text, and its members if it is an array.
-pub(super) fn with_members(text: String) -> impl Iterator<Item = String> {
-    array_members(&text).into_iter().flatten().flatten().chain([text])
 }
 
 impl Step {
@@ -91,12 +92,14 @@ impl Step {
         let mut texts: Vec<*const ast::Expr> = vec![];
         let string =
             |part: &ast::Expr| if let ast::Expr::Value(it) = part { it.value.clone().into_string() } else { None };
-        let date =
-            |text: String| with_members(text).try_for_each(|it| Dates::check_unambiguous(&it, Type::Timestamptz));
         let mut check = |part: &ast::Expr| {
             match part {
-                ast::Expr::Value(_) if !texts.contains(&&raw const *part) => string(part).map_or(Ok(()), date)?,
-                ast::Expr::TypedString(typed) => typed.value.value.clone().into_string().map_or(Ok(()), date)?,
+                ast::Expr::Value(_) if !texts.contains(&&raw const *part) => {
+                    string(part).map_or(Ok(()), Dates::check_untyped)?
+                }
+                ast::Expr::TypedString(typed) => {
+                    typed.value.value.clone().into_string().map_or(Ok(()), Dates::check_untyped)?
+                }
                 ast::Expr::BinaryOp { left, op: ast::BinaryOperator::StringConcat, right } => {
                     texts.extend([&raw const **left, &raw const **right]);
                 }

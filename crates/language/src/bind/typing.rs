@@ -3,7 +3,6 @@
 use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
-use super::dates::with_members;
 use super::membership::{array_member, members_of};
 use super::misreading::Misreading;
 use super::scope::Clause;
@@ -327,17 +326,15 @@ impl<'a> Typing<'a> {
             self.widen(argument, read_as);
         }
         match &untyped.text {
-            Some(text) => {
-                self.dates.quoted(text, read_as, || self.is_input(text)).map_err(|error| error.at(untyped.position))
-            }
+            Some(text) => self.dates.quoted(text, read_as).map_err(|error| error.at(untyped.position)),
             None => Ok(Expr::null(ty)),
         }
     }
 
-    /// Whether a sweep's input has this text, or has it as a member.
+    /// Whether a sweep's input of type `text` has this value.
     pub(super) fn is_input(&self, text: &str) -> bool {
-        let texts = self.point.iter().filter(|input| matches!(input.value, Value::Text(_)));
-        texts.filter_map(|input| input.value.to_text(Type::Text)).flat_map(with_members).any(|own| own == text)
+        let typed = self.point.iter().filter(|input| !matches!(input.reading, Reading::Untyped));
+        typed.map(|input| &input.value).any(|value| matches!(value, Value::Text(own) if **own == *text))
     }
 
     /// The operand as it would be if it were bound now: a placeholder may have been given a type since it was.

@@ -132,7 +132,12 @@ impl Reader<'_> {
     }
 
     fn constant(&mut self) -> Result<(Value, Option<Type>)> {
-        crate::bind::free_constant(&self.expr()?, self.dates)
+        let constant = crate::bind::free_constant(&self.expr()?, self.dates)?;
+        // It gets its type where it is read, which may be in stored SQL.
+        if let ((Value::Text(text), None), crate::Dates::Unambiguous) = (&constant, self.dates) {
+            crate::Dates::check_untyped(text.to_string())?;
+        }
+        Ok(constant)
     }
 }
 

@@ -91,6 +91,11 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
     node.run("CREATE VIEW old AS SELECT written, date '01/04/2026' AS fixed, written::date AS computed FROM t");
     node.run("CREATE CAPTURE n AS SELECT count(*) FROM t WHERE day <= '01/04/2026' ALLOW (ALL)");
     node.run("CREATE VIEW asked AS SELECT * FROM what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$)");
+    node.run("CREATE VIEW swept AS SELECT * FROM (SWEEP $d IN ('01/04/2026') SELECT day = $d FROM t) q");
+    node.run("CREATE VIEW counted AS SELECT computed, count(*) FROM old GROUP BY 1");
+    node.run(
+        "CREATE SCENARIO q AS (DELETE FROM t WHERE day IN (SELECT * FROM (WHAT IF () SELECT date '01/04/2026') q))",
+    );
     node.run("CREATE SCENARIO s AS (DELETE FROM t WHERE day = $d); SET DateStyle = DMY");
     for (sql, rows) in [
         (
@@ -98,6 +103,10 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
             "1.2.3|2026-01-04|2026-01-04",
         ),
         ("TABLE asked", "0"),
+        ("TABLE swept", "01/04/2026|t"),
+        ("TABLE q.n", "0"),
+        ("SELECT computed FROM (WHAT IF (DELETE FROM t) COMPARE TABLE counted) c", "2026-01-04"),
+        ("ALTER CAPTURE n ALLOW (WHY NOT EXCEPT (day <= '01/04/2026')); TABLE n", "1"),
         ("SELECT * FROM (WHAT IF (DELETE FROM t WHERE day IN (SELECT computed FROM old)) TABLE n) q", "0"),
         ("WHAT IF (SCENARIO s) SWEEP $d IN ('2026-01-04') SELECT count FROM n", "2026-01-04|0"),
         ("CREATE VIEW newer AS SELECT fixed::timestamp FROM old; TABLE newer", "2026-01-04 00:00:00"),
@@ -117,6 +126,7 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
         "SELECT * FROM old, (SWEEP $d IN (date '01/04/2026') SELECT count FROM n) q",
         "WHAT IF (SCENARIO s) SWEEP $d IN ('2026-01-01', '01/04/2026') SELECT count FROM n",
         "SWEEP $d IN ('2026-01-01', '01/04/2026') SELECT count(*) FROM old, n WHERE fixed = $d",
+        "SWEEP $d IN (VALUES ('01/04/2026')) SELECT count(*) FROM old, n WHERE fixed = $d::date",
         "CREATE VIEW v AS SELECT fixed < '01/04/2026' FROM old",
         "CREATE CAPTURE d AS SELECT max(fixed) FROM old ALLOW (DELETE FROM t WHERE day > '01/04/2026')",
         "ALTER CAPTURE n ALLOW (DELETE FROM t WHERE day > '01/04/2026')",
