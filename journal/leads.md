@@ -19,4 +19,3 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - A whole `BACKUP`, if one node has the folder mounted read-only.
 - Open transactions, after a `cluster recover --etcd` of a catalog that was sound: it always raises the epoch.
 - A `REVOKE` or `DROP` of a restored table: `RESTORE` does not check the bounds on definitions and on a table's captures, which the new cluster's catalog may have lower.
-- An upload with `sql_bytes` over 2 MiB and a large body, with a broken pipe in the place of its error.

@@ -94,24 +94,26 @@ pub async fn copy(
     body: Body,
 ) -> Result<impl IntoResponse, Refusal> {
     let name = identity.user.name.clone();
-    let mut conversation = Conversation::open(&server, identity, client, hang_up_test)?;
-    require_type(&headers, "application/octet-stream")?;
-    let mut chunks = body.into_data_stream();
-    let (request, _reservation) = match Query::try_from_uri(&uri) {
-        Ok(Query(InBody { sql_bytes })) => {
-            let reservation = server.messages.reserve(None, sql_bytes).await?;
-            let sql = tokio::select! {
-                biased;
-                sql = tokio::time::timeout(SIGN_IN_TIMEOUT, take_text(&mut chunks, sql_bytes)) => sql.map_err(malformed)??,
-                error = reservation.wanted_back() => return Err(error.into()),
-            };
-            (Request { sql, ..Request::default() }, Some(reservation.giving_way(&conversation.backend.canceller)))
-        }
-        Err(_) => (Query::try_from_uri(&uri).map_err(malformed)?.0, None),
+    let mut data = Some(body.into_data_stream());
+    let responding = async {
+        let mut conversation = Conversation::open(&server, identity, client, hang_up_test)?;
+        require_type(&headers, "application/octet-stream")?;
+        let chunks = data.as_mut().expect("no statement has taken it yet");
+        let (request, _reservation) = match Query::try_from_uri(&uri) {
+            Ok(Query(InBody { sql_bytes })) => {
+                let reservation = server.messages.reserve(None, sql_bytes).await?;
+                let sql = tokio::select! {
+                    biased;
+                    sql = tokio::time::timeout(SIGN_IN_TIMEOUT, take_text(chunks, sql_bytes)) => sql.map_err(malformed)??,
+                    error = reservation.wanted_back() => return Err(error.into()),
+                };
+                (Request { sql, ..Request::default() }, Some(reservation.giving_way(&conversation.backend.canceller)))
+            }
+            Err(_) => (Query::try_from_uri(&uri).map_err(malformed)?.0, None),
+        };
+        respond(&mut conversation, name, request, &mut data).await
     };
-    let mut data = Some(chunks);
-    let response = respond(&mut conversation, name, request, &mut data).await;
-    drop(conversation);
+    let response = responding.await;
     // A browser that is cut off while it sends reports that, and not the error.
     if let Some(mut rest) = data {
         _ = tokio::time::timeout(SIGN_IN_TIMEOUT, async { while let Ok(Some(_)) = rest.try_next().await {} }).await;

@@ -183,6 +183,9 @@ fn a_body_is_loaded_whole_or_not_at_all() {
     let in_body = bytes.replace("sql=CREATE+TABLE+t+(a+int);COPY+t+FROM+STDIN", &format!("sql_bytes={}", long.len()));
     assert_eq!(http.request(&in_body, "COPY t FROM STDIN").0, 400);
     assert!(http.request(&in_body, &format!("{long}4\n5\n")).1.contains("COPY 2"));
+    let too_long = in_body.replace(&format!("sql_bytes={}", long.len()), "sql_bytes=30000000");
+    let (_, response) = http.request(&too_long, &" ".repeat(40_000_000));
+    assert!(response.contains("53400"), "{response}");
 }
 
 #[test]
