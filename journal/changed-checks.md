@@ -159,6 +159,7 @@ Testers (models) who wrote none of these read them. What they did not list is as
 
 ## Restored in 0.5
 
+[A second reading](second-reading-of-the-checks.md) has a verdict on each.
 A tester (a model) who wrote none of them found the first six stricter. Another found the last stricter too, as well as `fuzz/refreshes.rs` and the later changes to `history.py` and `planted/run`.
 
 | Check | Now |
@@ -171,7 +172,7 @@ A tester (a model) who wrote none of them found the first six stricter. Another 
 | `promises/planted/run` | Each complaint must be absent from a run without its bug. The patterns are as wide as before. |
 | `bugs/open/faults/shuffle_takes_ten_seconds_to_notice_a_fault.py` | It cuts a link where it paused a node, since that case is mended. The bound is the same. |
 | `it/fuzz.rs` | Ways are excused by name, and a fixed seed must take "Bracketed" and "the day of". None of 1,290 cases took "the hour of". "Did without" depends on a race. |
-| `bugs/open/faults/writes_crawl_beside_a_mild_loss.py` | It loses 9% and not 6%, and shows below 85% of the control's commits and not below half. So noise could report the bug. |
+| `bugs/open/faults/writes_crawl_beside_a_mild_loss.py` | It loses 9% and not 6%, and shows below 85% of the control's commits and not below half. |
 | `formats/unrecorded-calls.slt`, `formats/other-columns.slt` | Five views and a scenario that had to get `55000` must give what 0.4 and 0.2.3 answer from the same folders. |
 | `it/backups.rs`, `session`'s `overlaps.rs` | Eight messages that write and then back up or restore have a `COMMIT` between the two, [which they now need](bugs/failed_backup_or_restore_commits_the_rest_of_its_message.md). No assertion has changed. |
 | `bugs/timed/shuffled_long_rows_do_not_spill.py` | Its statements have 240 s and not 25, since they now run to their end. It demands their answers, where a timeout used to pass. |

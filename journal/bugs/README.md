@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1010 are mended, and 45 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1012 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -1065,6 +1065,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1010 are mended
 | [The upgrade from 0.4 refuses a sound `COMPARE BY` beside an unrelated list of names](upgrade_refuses_a_compare_by_beside_a_values_list.md) |  |
 | [After the upgrade, a scheduled capture stayed in doubt while its tables were quiet](upgrade_shuts_out_the_readers_of_a_scheduled_capture.md) | Each such capture is made afresh just after the upgrade. |
 | [An accepted capture got `WI001` once its lake had let a file go](upgrade_silences_a_capture_whose_lake_has_moved_on.md) |  |
+| [An upload that was refused before its statements ran got a broken pipe, and not its error](upload_with_a_long_statement_gets_a_broken_pipe.md) |  |
 | [`INSERT … VALUES … LIMIT` was a syntax error](values_with_a_limit_cannot_be_inserted.md) |  |
 | [A view of a capture cannot be replaced by its own text once the capture's types have changed](view_cannot_be_replaced_after_its_captures_type_changes.md) | A replacement binds the old view too. |
 | [`CREATE OR REPLACE VIEW` is refused when a factor goes from 0.9 to 0.95](view_cannot_be_replaced_with_another_factor.md) | A replacement that changes the length of a `varchar` is refused now, as in PostgreSQL. |
@@ -1101,4 +1102,5 @@ Each has a page: how it showed, its cause, its fix and its test. 1010 are mended
 | Bug | What the fix costs |
 |---|---|
 | [The fuzzer's judge reports a right answer at seed 21300152](fuzzers_judge_takes_an_unused_views_table_for_captured.md) |  |
+| [The lab's power cut could zero a file that had been synced](labs_power_cut_zeroes_synced_files.md) | A disk's image does not shrink, and can take 2 GiB. |
 | [The test of dying relays can end before one of them has shards again](test_of_relays_races_a_nodes_return.md) |  |

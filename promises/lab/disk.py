@@ -14,7 +14,8 @@ EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 FIBMAP = 1
 
 # Turn off the courtesies with which ext4 saves programs that forget to sync.
-MOUNT_OPTIONS = "loop,discard,data=writeback,noauto_da_alloc,commit=600"
+# With `discard`, a cut of power would erase blocks whose release was never committed, as no real one does.
+MOUNT_OPTIONS = "loop,data=writeback,noauto_da_alloc,commit=600"
 
 # A log is mostly reserved space, so damage goes where a large file has content.
 DAMAGED_PREFIX_BYTES = 1 << 20

@@ -1,0 +1,57 @@
+# A second reading of the changed checks
+
+It covers [the checks that changed](changed-checks.md) up to cd0d531d, and what was done about each verdict.
+
+| Check | What changed | Verdict |
+|---|---|---|
+| **Loosened while 0.4 was built** | | A reader (a model) who wrote none of these read them at cd0d531d. It ran only what is said to have been run. |
+| `provisioning.rs` | It had lost its "Factorised" case. | Restored, on a capture with two aggregations. |
+| The exchange's tests | A mock, and a flood of 40 MiB | Restored: the real transport, and 400 MiB. A sender may still be only 20 MiB ahead. |
+| `bugs/history.py`, restores | Two timed cuts for five, and `55000` counted as absent. | Restored. All five cuts follow the two crashes. After `55000` the shared tables, each story's name and two system views must be refused, and a falsified record tests that. |
+| The same, its counters | The set-up's refresh could count twice. | Restored. Each process counts once, from the end of the set-up. |
+| E25 | It excused ten seconds. | Its text stays, and it is now [an open bug](bugs/shuffle_takes_ten_seconds_to_notice_a_fault.md). The judge is unchanged. |
+| `promises/planted/run` | Wide patterns, and no control | Restored in part. The control must reach a verdict without the complaint. The patterns are as wide, and episodes' lines still count. |
+| `it/fuzz.rs` | It excused the last three ways by their place. | Restored for "Bracketed" and "the day of". No seed is known for "the hour of", which `level_cache` tests. "Did without" depends on a race. A new way is demanded unless a word of `is_rare` fits it. |
+| `zone_drops_half_its_packets` | It never demanded a write. | Stricter than in 0.4, but not the promise's 30 s: it sleeps for 30 s, and then allows 30 more. `docs/promises.md` admits that minute, though [the bug](bugs/writes_stall_beside_a_lossy_zone.md) counts as mended. Since then it demands a write in the first 30 s too. |
+| The portable unpacker; a folder of format 2 | Compared only up to 2^20; there was none. | Both are restored. |
+| `whatif-bench refreshes` | Any two errors were equal. | Restored, but for two errors about data, where the order of the terms decides. |
+| 25 unneeded errors | They became rows. | As loose as in 0.4, since the product does not raise them. The exception for that (E12) is gone, and open bugs stand for it. |
+| Recoveries in place of resumptions; `shown_by_three_voters_after_a_restart` | An operator is needed. | As loose as in 0.4. They cannot be restored under [the rule of a cold start](cold-start.md), which is [an open bug](bugs/power_cut_without_one_voter_takes_an_operator.md). |
+| The senders' bound; a pin's wait; E42 | They ask for less service. | As loose as in 0.4, as the product is. The last two have open bugs. `53000` from a healthy node still breaks P42. |
+| `histories`; `crowding`; the fuzzer's trailing zeros | Wider refusals; a model that is told who is first; more orders of rows | Unchanged since 0.4. The first could be narrowed to texts that use the column. The further orders count only where they give our very digits. |
+| **From b1025e53 to cd0d531d** | | No changed assertion lets a wrong answer or a lost write pass that failed in 0.4. |
+| `promises/planted/lease-from-the-answer.patch` | Since f8ff9ea0 another line follows the one that it changes. | **Weaker: no planted bug can be run.** The patch does not apply, so the script ends before it builds. With its last line renewed, all the patches apply. Both were tried. It has been renewed, and `make lint` tries all patches. |
+| `everything_returns_after_a_power_cut…` | With one wiped disk it needs no recovery, if four voters resume and log that they are six. | As strict for five voters, and on every answer. For six it follows the rule: one missing and two on images are no quorum. It counts lines of the log and not nodes, and takes the nodes' word for the six. No run is known to have taken that branch. |
+| `shuffled_long_rows_do_not_spill.py` | 240 s for 25, and the answers are demanded. | Stricter. The old limit bounded nothing, since a timeout passed. It was run, and passed in 91 s. |
+| `writes_crawl_beside_a_mild_loss.py` | A loss of 9% for 6%, and it shows below 85% of the control in place of half. | The bound is stricter on the product. A loss of 6% is no longer tried. It is not noise: three runs gave 69% to 80%, and three with the control on both sides 95% to 104%. |
+| `guard_with_a_shared_condition` | The case with a shared division before its guards is gone (108ed8cd). | **Weaker than just before, and as in 0.4.** It was run: the `UPDATE` gets `22012`, and PostgreSQL changes a row. That stands only as the cost of a mended bug, and no open bug or script has it. The product has since been mended. |
+| `allowed_scenario_sets_a_parameter` | A scenario that takes a parameter's value from a subquery is no longer asked (783537c5). | **Weaker than when it was written,** since admitting it [lifted the limit](bugs/failing_setting_lifts_a_parameters_limit.md). It was run, and gets `WI001` under `undeclared = 'refuse'` though `ALLOW` names it. No test holds its outcome. One does now. |
+| `condition_outside_a_materialised_query` | Deleted with the fence that it tested (51c047e4) | **Weaker than it need be.** Its two errors are [an open bug](bugs/materialized_is_no_fence.md) again. Its five answers were run and are still right, but went too. They are back. |
+| `random_reloads_are_followed` | Seeds 15 to 17 for 0 to 5 (09d41c6f) | **Weaker than when it was written:** 54 refreshes for 108. The old seeds were run, and pass. Both ranges run now. |
+| `sources.rs`, random frames | `count(v)` for `count(*)`, and `v + rank()` for `rank()` | **Narrower than when it was written.** A capture that is refused for `EXCLUDE TIES` is passed over, by that message alone. Another test now has a bare count and a bare rank. |
+| `copy_s3.rs`, a cancelled export and a deleted archive | `40003` for `COPY 1`, and for `58P01` once the record is written | Looser than when they were written, as the product is: [an export must be stoppable](bugs/export_to_a_silent_store_cannot_be_stopped.md), and no record is removed. Neither may claim that nothing happened. |
+| `upkeep.rs`, a node that cannot refresh | One test became two. | It covers a little less. The error is demanded of a lone node, and no longer through another. |
+| `overlaps.rs` | One outcome for a choice of three; a clone or a schedule may start again. | Stricter on outcomes. A second attempt is allowed beside writes of the capture's content. |
+| `pools`' test of a pause | `scheduler/tests/shares.rs` took its place. | Another question, as the pause is gone. On a shared core it demands only pauses, and no share. |
+| `delegates.rs`, a bystander | One aimed write for ten | The same assertion, on less load. |
+| `governor`'s alarm | 1 MiB more than 1 GiB | As strict, but for an alarm that is a thousandth late. |
+| `an_extreme_that_a_lake_has_lost…` | Delta's log drops the file, which was deleted from a folder. | As strict. It still demands an incremental refresh and the query's rows. |
+| `shuffle.rs`, `time_zones.rs`, `workbench.py`'s export, `trees.rs` | More full disks, and a wait for all nodes; more nodes and questions; all rows; `unsure` | Stricter. |
+| `describe.out`, `workbench.py`'s empty total, `http.rs`, `migration.rs`, `formats.rs` | PostgreSQL's type; a word; one more user; format 3 | As strict. |
+| The lakes' tests | Iceberg is attached by a pattern. A notice must come once, and need not be the last. | As strict. |
+| `simulation/quorum.rs`, the stand-in for S3 | More faults, which are off by default | As strict. |
+| `questions.rs`, `random_questions.rs`, `drop_column_cascades`, the names in `history.py` | Each was loosened on the way. | Each is restored. |
+| `view_over_a_replaced_capture` | Refusals became answers. | Stricter. A lost column must still be refused. |
+| `try_exists` for `exists`; unit tests that moved or got other arguments | | As strict. The three that left their files are in others. |
+| The other scripts of open bugs | Other seeds, loads or faults, and 0.5 s for 1 s beside a limping voter | As strict, or quicker to report their bugs. Five of 0.4's gave way to tests. |
+| **The promises** | | |
+| `promises/list.md` | E12, E18 and E48 are gone. E17, E29 and E52 are narrower, and P22 says more. | No promise is weaker, and no exception is new. P85 still cites E48, and P8 does not name 0.4. |
+| `docs/promises.md` | It admits more wrong answers, and no longer says that no failing explanation is known. | No promise is weaker. Those are listed as broken, and not as excused. |
+| P32, appends | A load from files now conflicts with a `TRUNCATE`, and a plain one with a `NEW_FILES` load of its file. | **The manual promises less than in 0.4,** [lest a file be taken twice](bugs/load_beside_a_truncate_takes_a_file_twice.md). The list does not say so. [A plain load commutes again](bugs/plain_load_conflicts_with_a_truncate.md). |
+| P40, a view's columns | `DROP COLUMN … CASCADE` is taken. | It follows PostgreSQL. The list still says that no column can be dropped. |
+| P38, erasure | "If a node misses two recoveries, purge again after the second." | **A new exception,** in `docs/recovery.md` alone. |
+| P13, the same rows each time | Of `0` and `-0` a key or a `min` may show either, "and not always the same". | **A new exception** for a capture, in `docs/sql.md`. It is among the leads, and also among those that were no bugs. |
+| P50, memory | `docs/limits.md` allows one allocation and the program's pages, where it allowed a quarter. | **The manual has lost its bound.** E30 and the check keep theirs. |
+| P83, schedules | `refresh_error` shows an outage, overload or conflict only from the fourth in a row. | **The manual promises less than in 0.4.** |
+| P31 and P48, a limping node | Its own clients' writes give way, and may get `40001`. | New in the manual, and within E27. |
+| Limits | About 900 captures of a table; a thousand members in one `GRANT`; 300,000 rows of a `MERGE` for each GiB; computed texts | **New in the manual.** The last two are open bugs. The first is the price of always being able to revoke and drop. |
