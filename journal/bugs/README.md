@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1012 are mended, and 45 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1013 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -783,6 +783,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1012 are mended
 | [A lone node's sound catalog was refused for good after a spell under version 0.2](lone_catalog_is_refused_after_going_back_to_0_2.md) |  |
 | [A shuffling read was refused when two disks were emptied in turn and a third node was killed](long_read_is_refused_across_successive_losses.md) | A node asks the holders about such segments in each audit, and in each pass of repair but the first that finds them. After a loss it copies some that are garbage a moment later. An audit just after a drop or a replacement takes a heartbeat. |
 | [Two long statements kept every statement over 8 KiB off a node](long_statements_keep_out_a_scenario.md) | Two statements of 1.5 MiB no longer run on one node at once. |
+| [After a node was lost, a level beside its shards did not come back](lost_level_is_not_made_again.md) | A slow machine keeps its share of such a level's scenarios. After a loss, levels that are not worth making are tried once more. |
 | [An idle session that had lost its temporary tables kept health above 0](lost_temporary_table_keeps_health_above_0.md) |  |
 | [When many nodes retired together, the last exited while they were still listed](many_retired_nodes_exit_while_still_listed.md) |  |
 | [A node that was upgraded and moved never joined while its seeds ran version 0.2](moved_node_never_joins_beside_0_2.md) | None. If every voter has been replaced since the folder last ran, it still waits until a seed is upgraded. |

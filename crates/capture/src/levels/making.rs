@@ -85,6 +85,8 @@ impl Order {
                 node.cache.insert(*key, Arc::new(level), bytes);
                 count("made");
             }
+            // It has come meanwhile, and so was measured against itself.
+            Ok(None) if node.cache.get::<CachedLevel>(key).is_some() => {}
             Ok(None) => {
                 tracing::debug!(took = ?began.elapsed(), "a level is not worth making");
                 node.cache.insert(*key, Arc::new(NotWorthMaking(self.want)), 0);

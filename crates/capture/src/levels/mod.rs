@@ -168,10 +168,12 @@ fn smallest_covering(
 /// Some node has lost its piece of one of the capture's levels. Those that are wanted again are found again, and only the
 /// missing pieces are made.
 pub(crate) fn forget_sharded(cache: &Cache, found: &Found) {
-    let levels = found.snapshot.iter().flat_map(|snapshot| cache.all_of::<CachedLevel>(snapshot.id()));
-    for (key, _) in levels.filter(|(_, level)| level.is_sharded) {
+    let Some(manifest) = found.snapshot.as_ref().map(|snapshot| snapshot.id()) else { return };
+    for (key, _) in cache.all_of::<CachedLevel>(manifest).into_iter().filter(|(_, level)| level.is_sharded) {
         cache.remove::<CachedLevel>(&key);
         count("lost");
+        // They may have been measured against this one.
+        cache.all_of::<NotWorthMaking>(manifest).iter().for_each(|(key, _)| cache.remove::<NotWorthMaking>(key));
     }
 }
 
