@@ -15,5 +15,5 @@ That gives their files three copies again, so that no disk has a file which is n
 
 Nothing is stored for it. A new controller finds the voter silent anew, and so also keeps what has been named since.
 
-**What goes first.** A cluster cannot tell a cut from a death, and two promises hold beside a dead voter. A `PURGE` erases, and a drop makes room on full disks. So nothing is kept after a purge, nor
-while too few nodes have 1 GiB to spare for a write's copies. To keep the files then would break those promises after any single loss, for the sake of a recovery that the manual warns against.
+**What goes first.** A cluster cannot tell a cut from a death, and two promises hold beside a dead voter. A `PURGE` erases, and a drop makes room on full disks. So a purge lets go of all that is kept by then, and nothing is kept
+while half of the nodes have under 1 GiB to spare, or too few have that for a write's copies. To keep the files then would break those promises after any single loss, for the sake of a recovery that the manual warns against.

@@ -6,8 +6,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 - `SameRuns` (`load/src/compact.rs`) may find a run at another place, where one write has made identical segments.
 - `Relation::select` may be wrong to drop a split key that is NULL.
-- If a node dies just after it has restored a backup of an earlier version, `migrate::finish_restored` is left to the controller. Views and scenarios may be used before that.
-- The watchdog starts before the folder is claimed, so it might probe another cluster's folder.
 
 ## Could hang or starve
 
@@ -18,6 +16,3 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be refused
 
 - A sort under a `LIMIT` of up to 100,000 keeps its rows in a heap, which cannot spill. 90,000 rows of 200 bytes got `53200` in a test's node of 48 MiB.
-- A whole `BACKUP`, if one node has the folder mounted read-only.
-- Open transactions, after a `cluster recover --etcd` of a catalog that was sound: it always raises the epoch.
-- A `REVOKE` or `DROP` of a restored table: `RESTORE` does not check the bounds on definitions and on a table's captures, which the new cluster's catalog may have lower.

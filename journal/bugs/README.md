@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1013 are mended, and 45 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1018 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -109,6 +109,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1013 are mended
 | [A Parquet file whose total is 0 gave no rows](parquet_without_a_total_loads_no_rows.md) |  |
 | [One passing error of the disk while a lone node starts makes it replace its catalog with an empty one](passing_error_at_start_replaces_a_lone_nodes_catalog.md) | A start fails on such an error, and must be tried again. A node whose log stays unreadable must be stopped before a recovery. |
 | [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
+| [After a `PURGE`, no files were kept for a silent voter](purge_before_a_cut_lets_the_other_sides_files_go.md) |  |
 | [A clone that once had a schedule loses its answers to the next `PURGE`](purge_refreshes_a_clone_that_was_once_scheduled.md) | A stored field. A scheduled clone stays `unpurged` until it is refreshed. |
 | [A passing read error made a node delete intact files](read_error_deletes_good_files.md) | Quarantine is no longer bounded for files that nothing has replaced. |
 | [`cluster recover` gives up a side unasked, if it meets only a node that joined that side later](recover_gives_up_a_side_that_it_met_by_a_new_node.md) | An operator may be asked twice about the same changes. |
@@ -674,6 +675,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1013 are mended
 | [A kill can lose audit lines that wait for a stalled reader](kill_loses_queued_audit_lines.md) | After a kill some lines may come twice. They are still lost if the disk fails too, or the node never starts again. |
 | [A statement whose node was killed left no audit line](killed_node_leaves_no_audit_line.md) | About twice the lines in the log, and one more write to it before each statement. |
 | [A killed node lost the lines that were queued for its log's reader](killed_node_loses_lines_queued_for_a_pipe.md) | A reader that stalls stops statements once the pipe is full, which is usually at 64 KiB and no longer at 4 MiB. Where the log is no file, each statement waits for the log's thread once or twice; that was not timed. A kill can still lose a queued line of a statement's end, and those of what an administrator may do during a stall, which includes ending sessions. |
+| [A restore in lots could forget the purge that its backup fell into](large_restore_forgets_its_purge.md) |  |
 | [Any user of the machine could read the logs of `whatif cluster up`](local_clusters_logs_are_anybodys.md) | Whatever collects those logs as another user has to be given the right. |
 | [The audit line of a statement with many relations is longer than journald takes](long_audit_line_is_split_by_journald.md) | A search for a relation has to look at `names` too. |
 | [With a slow reader `unread.log` grows without bound, and the next process drops its unread lines](long_backlog_loses_its_unread_audit_lines.md) |  |
@@ -757,9 +759,12 @@ Each has a page: how it showed, its cause, its fix and its test. 1013 are mended
 | [The counters to alert on were missing from `/metrics` until they first grew](counters_are_absent_until_they_grow.md) |  |
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |
 | [A relay that could not reach its placement group made the whole group seem down](cut_off_relay_hides_its_whole_group.md) | The first broadcast after a node of another group dies waits for its silence twice. |
+| [After a recovery, a voter that had lost `voter/memory` gave up its sound log](damaged_memory_refutes_a_sound_log_after_a_recovery.md) |  |
+| [Beside a dead voter, a `DROP` made no room though most disks were full](drop_makes_no_room_for_captures_beside_a_dead_voter.md) |  |
 | [An emptied node that shared no seed with its cluster waited, and did not say for what](emptied_node_waits_without_a_word.md) |  |
 | [If a firewall closes one node's `--peer` port, every write on the others takes over ten seconds](every_write_waits_for_a_closed_peer_port.md) | None while the node is called. |
 | [If a firewall closes only a voter's client port, every write takes ten seconds, and health is well](every_write_waits_for_a_voter_whose_port_is_closed.md) | A voter that takes over 150 ms gets up to five more reads for each look at the voters. |
+| [Every write waited for two nodes behind one firewall](every_write_waits_for_two_nodes_behind_one_firewall.md) |  |
 | [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) |  |
 | [While S3 does not answer, no timeout or cancel stops a `COPY … TO`](export_to_a_silent_store_cannot_be_stopped.md) |  |
 | [One false alarm made a shuffle wait for a stalled disk](false_alarm_brings_back_a_stalled_disk.md) | 200 ms for each fault past the second. |

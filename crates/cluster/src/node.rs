@@ -233,15 +233,16 @@ impl Responder for Node {
         if envelope.is_some_and(|to| to.address != self.context.settings.address || is_foreign(to)) {
             return None;
         }
-        if envelope.and_then(|it| it.sender.as_ref()).is_some_and(|it| it.address != self.context.settings.address) {
-            self.links.note_call_from_another();
+        let sender = envelope.and_then(|it| it.sender.as_ref());
+        if let Some(other) = sender.filter(|it| it.address != self.context.settings.address) {
+            self.links.note_call_from(&other.address);
         }
         // It may bring its sender's first heartbeat, and says itself which catalog it is meant for.
         if matches!(request, Request::Errand(_)) {
             return Some(self.dispatch(request).await.unwrap_or_else(Reply::Failed));
         }
         // A node without a view has yet to recall what it holds the catalog to, and so must not ask that.
-        let verdict = match envelope.and_then(|it| it.sender.as_ref()).filter(|_| self.catalog.view().revision > 0) {
+        let verdict = match sender.filter(|_| self.catalog.view().revision > 0) {
             Some(sender) => self.senders.judge(sender, !matches!(request, Request::Ping | Request::Links)).await,
             None => Verdict::Unchecked,
         };

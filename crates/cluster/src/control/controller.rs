@@ -195,9 +195,9 @@ impl Controller<'_> {
         // The heartbeats must be newer than the map: a node that came up in between has no heartbeat among them.
         if view.map_stamp == outcome.stamp(record::MAP) {
             let has_interrupted = self.interrupt_abandoned_writes(&view).await?;
-            let mut partings = self.silent_voters(&view, &outcome);
+            let mut partings = self.silent_voters(&view);
             partings.extend(self.unsettled_recovery(&view, &outcome));
-            self.hold_for(&partings, &view);
+            self.hold_for(&partings, &view, outcome.stamp(record::RENOUNCED));
             let unneeded = [self.settled_writes(&view), self.unread_manifests(&view)].concat();
             if !unneeded.is_empty() && self.are_interruptions_secure(&view, has_interrupted).await {
                 self.forget(&unneeded).await?;
@@ -472,30 +472,31 @@ impl Controller<'_> {
         let heard = staying.map(|member| self.heartbeats.get(&member.address));
         let unheard = heard.filter(|heard| heard.is_none_or(|heard| heard.stamp < recovered));
         let seen = unheard.map(|heard| heard.map_or(0, |heard| heard.heartbeat.recoveries)).min()?;
-        let purged = outcome.stamp(record::RENOUNCED);
-        let earliest = if outcome.recoveries() > seen + 1 { purged } else { recovered };
-        (purged < recovered).then_some(Parting { earliest, latest: recovered })
+        let earliest = if outcome.recoveries() > seen + 1 { 0 } else { recovered };
+        Some(Parting { earliest, latest: recovered })
     }
 
     /// Where the catalog may have been recovered from the log of a voter that has fallen silent. It is far likelier dead, so
     /// nothing is kept for it once writes need the room.
-    fn silent_voters(&self, view: &View, outcome: &Outcome) -> Vec<Parting> {
+    fn silent_voters(&self, view: &View) -> Vec<Parting> {
         let staying = view.map.members.values().filter(|member| !member.retiring);
         let voters = staying.filter_map(|member| self.heartbeats.get(&member.address)).filter(|it| it.heartbeat.votes);
         let partings = voters.filter_map(|it| Some(Parting { earliest: it.heartbeat.seen, latest: it.silent_by? }));
-        let partings = Vec::from_iter(partings.filter(|it| outcome.stamp(record::RENOUNCED) <= it.earliest));
+        let partings = Vec::from_iter(partings);
         if partings.is_empty() || self.has_room(&view.map) { partings } else { Vec::new() }
     }
 
-    /// Whether enough disks have room for every shard's copies.
+    /// Whether most disks have room, as a capture needs, and enough for every shard's copies.
     fn has_room(&self, map: &Map) -> bool {
         let is_short = |node: &NodeId| self.standing(&map.members[node]).is_some_and(|it| it.is_short_of_room);
         let (short, others): (Vec<_>, Vec<_>) = map.up().partition(is_short);
-        short.is_empty() || (0..map.shard_count()).all(|shard| map.are_enough(shard, &others))
+        short.is_empty()
+            || (short.len() < others.len() && (0..map.shard_count()).all(|shard| map.are_enough(shard, &others)))
     }
 
-    fn hold_for(&mut self, partings: &[Parting], view: &View) {
+    fn hold_for(&mut self, partings: &[Parting], view: &View, purged: Revision) {
         let superseded = view.state.superseded.iter().map(|(stamp, _, it)| (it.manifest, *stamp));
+        let superseded = superseded.filter(|(_, stamp)| *stamp > purged);
         let named = superseded.filter(|(manifest, stamp)| partings.iter().any(|it| it.may_name(*manifest, *stamp)));
         self.held = named.map(|(manifest, _)| self.catalog.pins.pin(manifest)).collect();
     }

@@ -11,7 +11,7 @@
 //!
 //! The same calls tell whether the neighbours' disks are prompt, without which a slow one is nobody's fault either.
 //!
-//! A firewall may let those calls out and none in. So a node that nobody has called lately asks its neighbours to call it back.
+//! A firewall may let those calls out and none in. So a node that few have called lately asks its neighbours to call it back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -42,12 +42,14 @@ const LOSSY_SCORE: u32 = 12;
 /// So many prompt answers in a row make a link sound.
 const SOUND_AFTER: u32 = 10;
 /// A node that is up gets several calls a second.
-const CALLED_WITHIN: Duration = Duration::from_secs(2);
+const CALL_BACK_AFTER: Duration = Duration::from_secs(2);
+const CALLS_COUNT_FOR: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Links {
     records: [Mutex<Record>; LINKS],
-    last_called: Mutex<Option<Instant>>,
+    /// The last few other nodes that have called this one, the latest first.
+    callers: Mutex<Vec<(String, Instant)>>,
 }
 
 /// What a node tells those that call it.
@@ -97,17 +99,28 @@ impl Links {
         self.count(|link| link.is_lossy) > LINKS_TO_A_ZONE_MAX || self.count(|link| link.takes_blame) > 0
     }
 
-    pub fn note_call_from_another(&self) {
-        *self.last_called.lock() = Some(Instant::now());
+    pub fn note_call_from(&self, address: &str) {
+        let mut callers = self.callers.lock();
+        let caller = match callers.iter().position(|(caller, _)| caller == address) {
+            Some(place) => callers.remove(place).0,
+            None => address.to_owned(),
+        };
+        callers.insert(0, (caller, Instant::now()));
+        callers.truncate(LINKS);
     }
 
-    fn was_called(&self) -> bool {
-        self.last_called.lock().is_some_and(|at| at.elapsed() < CALLED_WITHIN)
+    fn recent_callers(&self) -> usize {
+        self.callers.lock().iter().filter(|(_, at)| at.elapsed() < CALLS_COUNT_FOR).count()
     }
 
-    /// Whether this node reaches its neighbours, and none reaches it.
+    fn needs_call_from(&self, neighbour: &str) -> bool {
+        let is_recent = |(caller, at): &(String, Instant)| caller == neighbour && at.elapsed() < CALL_BACK_AFTER;
+        self.recent_callers() < LINKS && !self.callers.lock().iter().any(is_recent)
+    }
+
+    /// Whether several neighbours that this node reaches cannot call it, and fewer nodes can.
     pub fn are_one_way(&self) -> bool {
-        !self.was_called() && self.count(|link| link.cannot_call_back) > 1
+        self.count(|link| link.cannot_call_back) > self.recent_callers().max(1)
     }
 
     pub fn lead_to_prompt_disks(&self) -> bool {
@@ -132,8 +145,8 @@ impl Links {
                 let neighbour = view.me.and_then(|me| neighbours(&view.map, me).get(link).copied());
                 let own_zone = view.me.and_then(|me| view.map.zone(me));
                 call(&self.records[link], &view.map, neighbour, own_zone, peers).await;
-                let has_failed = match neighbour.filter(|_| !self.was_called()) {
-                    Some(neighbour) => fails_to_call_back(view.map.address(neighbour), peers).await,
+                let has_failed = match neighbour.map(|it| view.map.address(it)).filter(|it| self.needs_call_from(it)) {
+                    Some(neighbour) => fails_to_call_back(neighbour, peers).await,
                     None => false,
                 };
                 self.records[link].lock().cannot_call_back = has_failed;

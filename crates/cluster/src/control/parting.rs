@@ -4,8 +4,8 @@
 //! The names of the side that is kept then list files from before the two parted, and all copies of some lie on the other.
 //!
 //! Neither side can see the other. So while a member is away that may be on another, the controller holds what had a name at their
-//! *parting*, as a reader would. That is never more than the cluster stored then. It ends when the member is back or retired, or
-//! at a purge, whose rows must go whatever else needs their files.
+//! *parting*, as a reader would. That is never more than the cluster stored then. It ends when the member is back or retired.
+//! A purge lets go of all that has been superseded by then, since its rows must go whatever else needs their files.
 
 use crate::Segment;
 use crate::catalog::record::Revision;

@@ -218,6 +218,20 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_log_whose_record_is_lost_is_of_its_memberships_epoch_if_it_is_a_members() {
+        for (id, is_ruled_out) in [(4, false), (3, true)] {
+            let folder = tempfile::tempdir().unwrap();
+            let (host, mut membership) = (&first_voter(folder.path()).await.host, five_voters());
+            membership.history.epoch = 7;
+            host.save_membership(&membership).await.unwrap();
+            let log = super::super::process::log_folder(&host.folder);
+            std::fs::create_dir_all(log.parent().unwrap()).unwrap();
+            super::super::log::create(&log, id, 2).unwrap();
+            assert_eq!(first_voter(folder.path()).await.known.lock().log_is_ruled_out(), is_ruled_out);
+        }
+    }
+
+    #[tokio::test]
     async fn a_node_that_cannot_read_its_membership_or_its_log_starts_and_can_learn_again() {
         let folder = tempfile::tempdir().unwrap();
         for unreadable in ["voter/membership", "voter/etcd/member/wal/0.wal"] {

@@ -608,6 +608,7 @@ async fn what_had_a_name_when_a_voter_fell_silent_keeps_its_copies_while_that_ma
         let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, Some(Traffic::default())).await;
         let writer = node(&world, 6);
         let old = load(&writer, "old").await;
+        crate::replication::given_up::renounce(&writer.catalog).await.unwrap();
         world.kill(4);
         sleep(MINUTE / 6).await;
         let new = load(&writer, "new").await;
@@ -625,7 +626,7 @@ async fn what_had_a_name_when_a_voter_fell_silent_keeps_its_copies_while_that_ma
             "return" => world.mend(),
             "retirement" => retire(catalog, &address(4)).await.unwrap(),
             "purge" => crate::replication::given_up::renounce(catalog).await.unwrap(),
-            _ => (0..3).for_each(|index| world.fill_disk(index)),
+            _ => (0..2).for_each(|index| world.fill_disk(index)),
         }
         sleep(MINUTE / 4).await;
         assert!(old.iter().all(|segment| world.copies_of(segment) == 0), "{way_out}");

@@ -65,7 +65,7 @@ pub struct Machine {
     pub is_lossy: bool,
     /// The same, for the nodes of that zone alone.
     pub lossy_zone: Option<String>,
-    /// Whether a firewall drops other nodes' calls to it, and lets the answers to its own through.
+    /// Whether it is behind a firewall that drops calls from outside, and lets the answers to its own through.
     pub takes_no_calls: bool,
     /// For how long its monotonic clock has stood still.
     pub slept: Duration,

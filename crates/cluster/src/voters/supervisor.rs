@@ -56,8 +56,15 @@ pub(crate) async fn within<T>(limit: Duration, call: impl Future<Output = Result
 impl<H: Host> Supervisor<H> {
     /// `known` says who the node is, and has the membership that it has saved.
     pub async fn new(host: H, records: Arc<dyn Folder>, mut known: Known) -> Result<Arc<Self>> {
-        known.memory = records.recall(MEMORY_FILE).await?.found().unwrap_or_default();
+        let memory = records.recall(MEMORY_FILE).await?.found();
+        let has_forgotten = memory.is_none();
+        known.memory = memory.unwrap_or_default();
         known.state = known.note_log(host.read_log().await).unwrap_or_default();
+        // A recovery gives new ids to all but the voter that it goes on from, so a member's log is of its membership's epoch.
+        let is_member = |own| known.membership.members.iter().any(|member| member.id == own);
+        if has_forgotten && matches!(known.state, VoterState::Stopped(own, _) if is_member(own)) {
+            known.memory.log.epoch = known.membership.history.epoch;
+        }
         // Nothing is promised before the first round has looked.
         known.disk = DiskReport { cannot_join: true, ..host.look_at_disk().await? };
         known.listens_since = Some(Instant::now());

@@ -290,7 +290,8 @@ fn is_the_clusters(settings: &Settings, error: &Error) -> bool {
 /// Whether the commit, or that of its restore, has been made or never will be. Other writes may keep a table pending, but they move it on too.
 async fn is_settled(call: &Call, purged: &[PinnedTable]) -> Result<bool> {
     let pending = call.dataflow.cluster.pending().await.map_err(from_cluster)?;
-    if pending.names.contains(UNFINISHED_RESTORE) || pending.values.contains(Names::LAST_RESTORE) {
+    let is_between_lots = call.dataflow.cluster.known_manifest(UNFINISHED_RESTORE).is_some();
+    if is_between_lots || pending.names.contains(UNFINISHED_RESTORE) || pending.values.contains(Names::LAST_RESTORE) {
         return Ok(false);
     }
     let now = afresh(call).transaction;

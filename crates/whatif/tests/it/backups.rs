@@ -274,8 +274,9 @@ fn a_purge_that_a_backup_fell_into_is_finished_after_the_restore() -> Result<()>
     old.kill(0)?;
     purging.join().unwrap();
 
-    for dies in [false, true] {
-        let (mut new, mut client) = start(1, 1, folder.path(), if dies { "commit::swapped=return" } else { "" })?;
+    let in_lots = "restore::lot_size=return(2);commit::announced=1*sleep(1200)";
+    for (failpoints, dies) in [("", false), (in_lots, false), ("commit::swapped=return", true)] {
+        let (mut new, mut client) = start(1, 1, folder.path(), failpoints)?;
         // The purge goes by its own settings, under which the capture fits.
         client.execute("SET capture_budget = '1'")?;
         assert_eq!(client.execute(&format!("RESTORE FROM '{}'", folder.path().display())).is_err(), dies);
