@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1018 are mended, and 45 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1021 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -562,6 +562,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1018 are mended
 | [The workbench took an integer figure for a key](workbench_takes_an_integer_figure_for_a_key.md) |  |
 | [The workbench took a float for a key, and sorted floats as text](workbench_takes_floats_for_keys.md) |  |
 | [The workbench took revenue for a key when a year came after it](workbench_takes_revenue_for_a_key.md) |  |
+| [The workbench totals a `sum(DISTINCT …)`, and a repeated sum times a `CASE` on itself](workbench_totals_a_distinct_or_a_repeated_sum.md) |  |
 | [The workbench added up roots of sums, and a grouping set that was listed twice](workbench_totals_a_root_or_a_doubled_set.md) |  |
 | [The workbench added up a sum that was mixed with a ratio or a window](workbench_totals_a_sum_mixed_with_a_ratio.md) |  |
 | [One node showed a write, and after that another answered without it](write_vanishes_after_it_was_seen.md) | One more round of messages for each write. A read of a name in the milliseconds of its commit takes a heartbeat, and so waits out an election if the catalog loses its leader just then. A write that meets a dead node takes up to a second longer. |
@@ -683,6 +684,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1018 are mended
 | [A new user with a dropped user's name can drop that user's captures](new_user_owns_a_dropped_users_captures.md) |  |
 | [Whoever signed in next on a tab saw the last user's drafts, and her new password](next_user_of_a_tab_sees_the_last_ones_work.md) |  |
 | [Values that version 0.2 quoted in a failure stayed in a lone node's `catalog.redb` after `PURGE`](old_failure_texts_stay_in_the_lone_catalog.md) | That purge makes a few more syncs, during which the catalog waits, and needs room for a second copy of it. |
+| [A user of version 0.2 who is named `pg_write_all_data` may change every table after the upgrade](old_user_named_like_a_predefined_role_has_its_rights.md) | She needs a new account under another name. |
 | [One file that could not be removed kept others on a retired node's disk](one_bad_file_keeps_a_retiring_nodes_store_full.md) |  |
 | [A `PURGE` whose node dies is never finished if the controller's disk is full](orphaned_purge_gives_up_for_one_full_disk.md) | Those takeovers count towards the eight after which a purge that kills its nodes is given up. |
 | [A purge whose node has died is given up if the disks are nearly full](orphaned_purge_gives_up_on_a_nearly_full_disk.md) | A capture that will never fit stays pending until it is dropped. Its tries take at most a quarter of the time. |
@@ -747,6 +749,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1018 are mended
 | [A backup fails or hangs if one node's uploads to S3 do](backup_fails_for_one_nodes_way_to_s3.md) | Over a link that is slower than that, the coordinator copies alone. It has no such limit. |
 | [A backup waits minutes for a node that loses S3 while it copies](backup_waits_for_a_node_that_loses_s3_midway.md) | One small read every five seconds, on each node that copies. |
 | [A backup waits minutes for a node that cannot reach S3](backup_waits_minutes_for_a_node_without_s3.md) |  |
+| [A backup is listed twice if S3's reply to its record is lost](backup_whose_reply_is_lost_is_listed_twice.md) |  |
 | [One bad inode in a voter's folder leaves four voters for good, and each write takes ten seconds](bad_inode_of_a_voters_log_folder_slows_every_write.md) |  |
 | [A bad sector in a voter's log leaves five nodes with four voters for good](bad_sector_in_a_voters_log_is_never_mended.md) | Such a log keeps the room that was allocated for it. |
 | [A bad sector in `voter/membership` keeps a node from starting](bad_sector_in_the_membership_keeps_a_node_from_starting.md) |  |

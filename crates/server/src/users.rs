@@ -56,6 +56,13 @@ impl Account {
         Identity { user, quotas: self.quotas.clone() }
     }
 
+    fn decode(name: &str, bytes: &[u8]) -> Result<Account> {
+        let mut account: Account = format::decode(bytes).map_err(Error::internal)?;
+        // Format 1 reserved no names. Whoever signed in under this one would be that role.
+        account.can_sign_in &= !PREDEFINED_ROLES.contains(&name);
+        Ok(account)
+    }
+
     fn encoded(&self) -> Result<Bytes> {
         if self.member_of.len() > MEMBERSHIPS_MAX {
             return Err(limits::exceeded(format!("a role can be a direct member of {MEMBERSHIPS_MAX} others")));
@@ -139,7 +146,7 @@ pub fn built_in(name: &str) -> Option<User> {
 /// The account of this name.
 pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Account>> {
     let stored = cluster.value(&format!("{KEY_PREFIX}{name}")).await.map_err(from_cluster)?;
-    stored.map(|bytes| format::decode(&bytes).map_err(Error::internal)).transpose()
+    stored.map(|bytes| Account::decode(name, &bytes)).transpose()
 }
 
 /// Every role but the predefined ones.
@@ -147,7 +154,7 @@ pub async fn list(cluster: &Cluster) -> Result<Vec<ListedRole>> {
     let mut roles = vec![ListedRole { user: administrator(), can_sign_in: true, member_of: vec![] }];
     for (key, bytes) in cluster.values(KEY_PREFIX).await.map_err(from_cluster)? {
         let name = key.strip_prefix(KEY_PREFIX).unwrap_or(&key);
-        match format::decode::<Account>(&bytes) {
+        match Account::decode(name, &bytes) {
             Ok(_) if name == ADMINISTRATOR => {}
             Ok(account) => {
                 let user = account.user(cluster, name).await?;
@@ -364,6 +371,13 @@ mod tests {
     use language::{Command, Statement};
 
     use super::*;
+
+    #[test]
+    fn nobody_signs_in_under_the_name_of_a_predefined_role() {
+        let stored = format::encode(&Account::new(false, Verifier::new("x")));
+        let can_sign_in = |name| Account::decode(name, &stored).unwrap().can_sign_in;
+        assert_eq!(["pg_write_all_data", "pg_other", ADMINISTRATOR].map(can_sign_in), [false, true, true]);
+    }
 
     #[test]
     fn a_change_to_another_user_needs_the_rights_of_its_commit() {

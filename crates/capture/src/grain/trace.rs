@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use algebra::{JoinKind, Plan, Source};
-use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value};
+use exact::{Aggregate, Column, Columns, Expr, Fold, Function, Type, Value};
 use itertools::Itertools;
 use language::Answer;
 
@@ -71,6 +71,8 @@ pub(super) struct Trace {
     /// The sums that count as keys only because nothing else tells their rows apart.
     sums_as_keys: Vec<Column>,
     may_take_sums_as_keys: bool,
+    /// The computed columns that have nothing of a row's own: see [`Trace::varies_among_repeats`].
+    same_in_repeats: Columns,
 }
 
 impl Trace {
@@ -208,6 +210,9 @@ impl Trace {
 
     fn extend(&mut self, column: Column, value: &Expr) {
         self.origins.insert(column, self.origin_of(value));
+        if !self.varies_among_repeats(value) {
+            self.same_in_repeats.insert(column);
+        }
         if self.origin(column) == Origin::Key && value.columns().iter().any(|read| self.sums_as_keys.contains(read)) {
             self.sums_as_keys.push(column);
         }
@@ -235,6 +240,14 @@ impl Trace {
         is_alike.then(|| values.into_iter().map(|own| own.literal().is_some().then_some(own)).collect())
     }
 
+    /// Whether it reads more than parameters, keys and repeated sums, which are the same in all the rows that repeat one.
+    fn varies_among_repeats(&self, value: &Expr) -> bool {
+        let is_own = |it: &Column| {
+            matches!(self.origin(*it), Origin::Stored | Origin::Amount) && !self.same_in_repeats.contains(it)
+        };
+        value.columns().iter().any(is_own)
+    }
+
     fn origin_of(&self, value: &Expr) -> Origin {
         use Origin::*;
         let (function, args) = match value {
@@ -257,9 +270,17 @@ impl Trace {
             return Figure(NoTotal::Relative);
         }
         let is_product = matches!(function, Function::Multiply | Function::Divide | Function::Quotient);
-        if is_product && has(Figure(NoTotal::Repeated)) && (has(Stored) || has(Amount)) {
+        if is_product
+            && has(Figure(NoTotal::Repeated))
+            && (has(Stored) || has(Amount))
+            && self.varies_among_repeats(value)
+        {
             // A customer's seconds times the rate of the plan that was joined to them belong to that pair alone.
             return Amount;
+        }
+        // A sum of distinct numbers gets its scale so.
+        if *function == Function::Multiply && origins[0] == Amount && args[1].literal().is_some_and(is_zero) {
+            return Figure(NoTotal::Statistic);
         }
         let is_bent = (has(Amount) || has(Figure(NoTotal::Repeated))) && !keeps_amounts(function);
         if (is_bent && value.ty() != Type::Bool) || (is_product && origins == [Amount, Amount]) {
@@ -349,6 +370,10 @@ fn has_all_groups(plan: &Plan) -> bool {
         Plan::Extend { input, .. } | Plan::Keep { input, .. } | Plan::Sort { input, .. } => has_all_groups(input),
         _ => matches!(plan, Plan::Aggregate { keys, .. } if !keys.is_empty()),
     }
+}
+
+fn is_zero(value: &Value) -> bool {
+    value.digits() == Some(0)
 }
 
 /// Whether it makes an amount of an amount, as the steps of a bill do: adding, scaling, rounding and choosing.

@@ -205,7 +205,10 @@ impl Archive {
         let first = self.highest_number().await? + 1;
         for number in first..first + NUMBERS_TRIED_MAX {
             let key = Archive::key_of_backup(number);
-            if self.shelf.put(&key, bytes.clone(), false).await.map_err(self.blame())? {
+            // A request that is sent again, since its reply was lost, finds its own record there.
+            if self.shelf.put(&key, bytes.clone(), false).await.map_err(self.blame())?
+                || self.shelf.get(&key).await.is_ok_and(|there| there.as_ref() == Some(&bytes))
+            {
                 // It had the mark a moment ago, and a store that fails now has deleted nothing.
                 if self.lists(mark).await.unwrap_or(true) {
                     return Ok(number);

@@ -217,6 +217,9 @@ fn the_plan_tells_keys_totals_and_subtotals() {
         ),
         ("SELECT name, 1.0 / count(*) * sum(rate), coalesce(avg(rate), sum(rate)) FROM plans GROUP BY 1", "knn"),
         ("SELECT name, (SELECT sum(rate) FROM plans) - rate FROM plans", "kn"),
+        ("SELECT name, sum(DISTINCT rate), sum(DISTINCT rate / 3) FROM plans GROUP BY 1", "knn"),
+        ("SELECT name, s * CASE WHEN s > 0 THEN 2 END FROM plans, (SELECT sum(rate) AS s FROM plans) q", "kn"),
+        ("SELECT name, s * CASE WHEN rate > 0 THEN 2 END FROM plans, (SELECT sum(rate) AS s FROM plans) q", "kf"),
         ("SELECT name, sum(rate) + max(rate) FROM plans GROUP BY 1", "kf"),
         ("SELECT plan_id, calls, calls * rate FROM plans JOIN by_plan USING (plan_id)", "knf"),
         (
