@@ -7,3 +7,4 @@ Each of these was in [leads.md](leads.md), and was shown to be no bug.
 - The watchdog might probe another cluster's folder. A node of three was started on another cluster's folder, and then with only its store. It exited within a second both times, no probe's file appeared, and the store's files were as before. The watchdog starts only once a catalog that the folder believes has given the node a place.
 - `cluster recover --etcd` of a sound catalog fails open transactions. One got `40001` at its commit, changed nothing, and succeeded when sent again. The command is the operator's word that etcd was restored. Only a node can show that it was, and the one that knows may be down, so the epoch is always raised.
 - A restored table may have more captures than its new catalog can revoke at once. A lone node's table was filled with all that it takes, 514 with the longest names and 985 with short ones. On an operator's own etcd, whose bounds are the lowest, `REVOKE` succeeded after each restore. The second trial found [another bug](bugs/large_backup_cannot_be_restored_on_an_own_etcd.md). By reading, the bound on definitions refuses only what grows.
+- `COPY … TO` a file keeps it when a later statement of its message fails. So does PostgreSQL: after `COPY (SELECT 1) TO …; SELECT 1/0` its file was there. [The manual](../docs/loading.md#writing-a-file) says so.
