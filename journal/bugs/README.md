@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1021 are mended, and 45 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1022 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -1000,6 +1000,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1021 are mended
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
 | [psql's `\password` always failed](psql_password_is_refused.md) |  |
 | [A query was refused in its own turn, because others took the room out of theirs](query_is_refused_in_its_turn_while_others_are_served.md) | A query that can never find room is refused later while others in line do. |
+| [A question in parentheses was a syntax error after `USING`](question_after_using_is_a_syntax_error.md) |  |
 | [A statement's question went by the grants of the pinned version](question_goes_by_the_pinned_versions_grants.md) |  |
 | [A question in a sweep could not read the sweep's input](question_in_a_sweep_cannot_read_its_input.md) | The numeric columns of a question that reads an input are described without a scale. |
 | [A question in `FROM` could not read a view, and `SEEK` took no quoted target](question_in_from_cannot_read_a_view.md) | A question in `FROM` is parsed once more. |

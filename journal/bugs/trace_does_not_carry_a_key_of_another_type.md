@@ -4,7 +4,7 @@ State: mended
 Class: wrong
 Found by: a tester (a model) of the core
 
-**How it showed.** It found none of the rows without a partner if a `bigint` met a `numeric`, a `date` met a `timestamp`, or one side was computed.
+**How it showed.** It found none of the rows without a partner if a `bigint` met a `numeric`, a `date` met a `timestamp`, or one side was computed. Nor did it carry a list of pairs.
 
 **Cause.** `carry_keys` wanted two plain columns of one type.
 

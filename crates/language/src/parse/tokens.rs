@@ -265,7 +265,7 @@ fn quote_questions(tokens: &mut Vec<TokenWithSpan>, text: &str) {
     }
 }
 
-/// Whether the tokens begin with `FROM`, `JOIN` or a comma, and then a parenthesis and one of our questions.
+/// Whether the tokens begin with `FROM`, `JOIN`, `USING` or a comma, and then a parenthesis and one of our questions.
 fn starts_question(tokens: &[TokenWithSpan]) -> bool {
     let is_input = |token: &Token| matches!(token, Token::Placeholder(name) if name.contains(char::is_alphabetic));
     let is_input_next = tokens.get(4).is_some_and(|next| is_input(&next.token));
@@ -277,7 +277,7 @@ fn starts_question(tokens: &[TokenWithSpan]) -> bool {
         || (is_word(first, "compare") && is_any(second, &["select", "with", "table", "by", "stepwise", "shapley"]))
         || (is_word(first, "sweep") && *second == Token::LParen && is_input_next)
         || (is_any(first, &["sweep", "seek"]) && matches!(second, Token::Placeholder(_)));
-    is_question && (*before == Token::Comma || is_any(before, &["from", "join"]))
+    is_question && (*before == Token::Comma || is_any(before, &["from", "join", "using"]))
 }
 
 /// The place of the parenthesis that closes the one which the tokens begin with.

@@ -21,15 +21,19 @@ pub(super) fn carry_keys(wanted: &mut Wanted, side: &Plan, on: &[Expr], care: Ca
         };
         reads(key, true) && reads(other, false) && (care < Care::KeepsGuards || !other.can_fail())
     });
-    let is_only_a_list =
-        |condition: &Expr| !condition.contains(&|it| matches!(it, Expr::Call { function: Function::And, .. }));
-    for condition in wanted.conditions.iter_mut().filter(|condition| is_only_a_list(condition)) {
-        let by_value = || {
-            let mut fitting = equal.iter().filter(|[key, _]| !condition.tells_synonyms_apart(key));
-            fitting.find_map(|[key, other]| listed_for(condition, key, other))
-        };
-        if let Some(carried) = across(std::slice::from_ref(condition), side, on).into_iter().next().or_else(by_value) {
+    for condition in &mut wanted.conditions {
+        // Of a conjunction, `across` would keep only one part.
+        if !condition.contains(&|it| matches!(it, Expr::Call { function: Function::And, .. }))
+            && let Some(carried) = across(std::slice::from_ref(condition), side, on).into_iter().next()
+        {
             *condition = carried;
+        }
+        for [key, other] in &equal {
+            if !condition.tells_synonyms_apart(key)
+                && let Some(carried) = listed_for(condition, key, other)
+            {
+                *condition = carried;
+            }
         }
     }
 }
@@ -48,6 +52,10 @@ fn listed_for(condition: &Expr, key: &Expr, other: &Expr) -> Option<Expr> {
         },
         (Function::Equal, [value, constant] | [constant, value]) if constant.columns().is_empty() => {
             equal(moved(value, key, other)?, constant.clone())
+        }
+        (Function::And, _) => {
+            let parts = Vec::from_iter(args.iter().map(|it| listed_for(it, key, other).unwrap_or_else(|| it.clone())));
+            (parts != *args).then(|| Expr::all(parts))
         }
         (Function::Or, _) => {
             args.iter().map(|it| listed_for(it, key, other)).collect::<Option<Vec<_>>>().map(Expr::any)
