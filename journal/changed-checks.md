@@ -143,11 +143,12 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | `questions::points_targets_and_questions_in_statements…`, again | It expected an axis over moved columns to be refused. It now expects the captured value. |
 | `whatif-bench refreshes` | Stricter. Two errors were always equal. They must now have the same code, unless both are about data (class 22), where the order of the terms decides. |
 
-## Commits that can be stopped
+## Commits that can be stopped, and room for a log
 
 | Check | What changed | The rule |
 |---|---|---|
 | `waiting::a_capture_can_be_stopped_while_a_holder_reads…` | It has three nodes in the place of one, and also purges. Its assertion is the same. | A lone node can do nothing for old files, and no longer waits to read them. |
+| `room_for_a_whole_file_is_held_only…`, `voters_without_room_ahead…` | The bound is 208 MiB for 320. The open script has 300 MiB for 370, with which its bug no longer shows. | [Room is held on shorter disks](bugs/voters_without_room_ahead_outgrow_a_log_file.md) |
 
 ## Questions and editions
 

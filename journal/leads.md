@@ -10,7 +10,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could hang or starve
 
 - A client closed `/api/copy` with 200 kB of its body unread, and the statement before the `COPY` ran on for over 5 s. TCP may hold the close back behind those bytes.
-- In records under faults, a `COMMIT` with a timeout of 0.9 s got `57014` after 10.2 s (seed 610583), a timeout came 5.9 s late on a very busy machine (910902), and two `WI002` came before `unreachable_timeout` (910901).
+- In records under faults, a timeout came 5.9 s late on a very busy machine (910902), and two `WI002` came before `unreachable_timeout` (910901).
 - Writes stalled for 31 and 45 s when a loss of packets moved to another zone.
 
 ## Could be refused

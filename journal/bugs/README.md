@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1022 are mended, and 45 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1025 are mended, and 45 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -754,11 +754,13 @@ Each has a page: how it showed, its cause, its fix and its test. 1022 are mended
 | [A bad sector in a voter's log leaves five nodes with four voters for good](bad_sector_in_a_voters_log_is_never_mended.md) | Such a log keeps the room that was allocated for it. |
 | [A bad sector in `voter/membership` keeps a node from starting](bad_sector_in_the_membership_keeps_a_node_from_starting.md) |  |
 | [A client could not cancel its statement on a node that drained](cancel_does_not_reach_a_draining_node.md) | A load balancer that only tries to connect to that port takes a draining node for ready. `/readyz` is as before. |
+| [Beside a restarted holder, inserts defeated a capture or waited for it](capture_and_inserts_block_each_other_beside_a_restarted_holder.md) |  |
 | [Nothing stops a capture or clone that waits for a restarted holder](capture_cannot_be_stopped_while_a_holder_reads.md) |  |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | Such a commit may copy files that are shed again once the holder has read its own. |
 | [Queries on pg_catalog and statements on users ignore the session's `unreachable_timeout`](catalog_query_ignores_unreachable_timeout.md) | A query that first waits for its turn and then computes without a break can take up to 40 s in all. |
 | [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead](clock_jump_stops_a_schedule.md) | Until it is refreshed, such a capture's `behind` is that distance. |
 | [A node that was cloned from another's disk votes as that one](cloned_disk_votes_as_its_original.md) |  |
+| [A `COMMIT` outlasted its timeout while too few voters were up](commit_outlasts_its_timeout_while_voters_are_short.md) |  |
 | [The counters to alert on were missing from `/metrics` until they first grew](counters_are_absent_until_they_grow.md) |  |
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |
 | [A relay that could not reach its placement group made the whole group seem down](cut_off_relay_hides_its_whole_group.md) | The first broadcast after a node of another group dies waits for its silence twice. |
@@ -831,6 +833,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1022 are mended
 | [After all voters were paused, the nodes' retries keep them down](retries_keep_paused_voters_down.md) | A node that alone can reach the voters, while its three delegates answer it and cannot, loses its lease. |
 | [Every user but `whatif` got `WI002` after the node's timeout, whatever the session's was](rights_are_renewed_with_the_nodes_timeout.md) |  |
 | [A clean restart of one of three nodes gave writes `40003` at once](rolling_restart_puts_writes_in_doubt.md) | A write whose copies never come to count gets its `40003` later, and its node sends up to ten heartbeats a second meanwhile. |
+| [Rows that were appended after a voter's death kept their space when dropped](rows_loaded_after_a_voters_death_keep_their_space.md) |  |
 | [A scenario waits over 4 s for a silent node, behind the making of its baseline](scenario_waits_behind_a_baseline_for_a_silent_node.md) | A shard whose holder lags may be computed twice. |
 | [A scenario on a capture that was being changed waited up to 4.4 s when the catalog's leader was lost](scenario_waits_for_the_catalogs_new_leader.md) | One call to each voter for each 0.4 s that a transaction takes, up to five. While no leader answers, up to 40 in a search, which large clusters spread over more time. |
 | [A declared scenario with a subquery waited 8 s for two silent nodes](scenario_with_subquery_waits_for_a_silent_node.md) | A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to three times. |

@@ -6,5 +6,5 @@ Cause: that of `voters_all_outgrow_a_log_file_at_once`, whose script this runs o
 """
 import os, pathlib, runpy
 
-os.environ["FREE_MIB"] = "370"
+os.environ["FREE_MIB"] = "300"
 runpy.run_path(pathlib.Path(__file__).resolve().parents[2] / "timed/voters_all_outgrow_a_log_file_at_once.py")

@@ -49,8 +49,6 @@ pub struct Cluster {
     ticket: Option<Arc<Ticket>>,
     ping_timeout: PingTimeout,
     preferred: Arc<BTreeSet<String>>,
-    /// Each statement that is to write has a clone of the inner one.
-    writers: Arc<Arc<()>>,
 }
 
 impl Cluster {
@@ -69,7 +67,6 @@ impl Cluster {
             ticket: None,
             ping_timeout: PingTimeout::Long,
             preferred: Arc::default(),
-            writers: Arc::default(),
         })
     }
 
@@ -261,12 +258,13 @@ impl Cluster {
 
     /// To be held by a statement that is to write, since it may read for long before it begins to.
     pub fn intend_to_write(&self) -> Arc<()> {
-        Arc::clone(&self.writers)
+        self.node.committer.writers.clone()
     }
 
     /// Returns once this node coordinates no write, and intends none.
     pub async fn writes_ended(&self) {
-        while Arc::strong_count(&*self.writers) > 1 || !self.node.catalog.running_writes.lock().is_empty() {
+        while Arc::strong_count(&self.node.committer.writers) > 1 || !self.node.catalog.running_writes.lock().is_empty()
+        {
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }

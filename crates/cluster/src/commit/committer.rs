@@ -46,6 +46,8 @@ pub(crate) struct Committer {
     pub(super) replicator: Arc<Replicator>,
     pub(super) trees: Arc<Trees>,
     pub(super) begun: AtomicU64,
+    /// Each statement that is to write has a clone.
+    pub writers: Arc<()>,
     /// Swaps of one name from this node take turns rather than defeat each other.
     turns: [tokio::sync::Mutex<()>; TURNS],
 }
@@ -65,6 +67,7 @@ impl Committer {
             replicator: replicator.clone(),
             trees: trees.clone(),
             begun: AtomicU64::default(),
+            writers: Arc::default(),
             turns: Default::default(),
         })
     }

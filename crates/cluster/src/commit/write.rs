@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::change::{Promise, Swap, Unnamed};
@@ -20,7 +21,7 @@ use crate::context::UNREACHABLE_TIMEOUT;
 use crate::placement::COPIES;
 use crate::replication::copies::PASSED_OVER;
 use crate::timeout::Timeout;
-use crate::{Change, Decision, Draft, Error, Names, Result, Segment, Snapshot, Staged, WriteId};
+use crate::{Change, Decision, Draft, Error, Names, NodeId, Result, Segment, Snapshot, Staged, WriteId};
 
 const REASON_CHARS_MAX: usize = 1000;
 /// How long the caller is kept for tidying that the controller would otherwise do.
@@ -41,6 +42,8 @@ pub struct Write {
     pub(crate) timeout: Timeout,
     /// Whether the catalog has not answered its last swap, which may then still be on its way.
     is_swap_unanswered: bool,
+    /// To find them anew in each attempt would leave others the time to defeat every swap.
+    slow_holders: Mutex<BTreeSet<NodeId>>,
     /// See [`Write::keep_for_a_reader`].
     unnamed: Vec<Unnamed>,
 }
@@ -332,10 +335,15 @@ impl Write {
         on_delay: impl FnOnce(),
     ) -> Result<T> {
         let without_them = async {
-            sleep(HOLDERS_AWAITED_FOR).await;
-            on_delay();
+            let mut slow = self.slow_holders.lock().clone();
+            if slow.is_empty() {
+                sleep(HOLDERS_AWAITED_FOR).await;
+                on_delay();
+                let view = self.committer.catalog.view().without_names();
+                slow = self.committer.trees.slow_holders(&view, promise.old.clone(), HOLDERS_AWAITED_FOR).await;
+                self.slow_holders.lock().clone_from(&slow);
+            }
             let view = self.committer.catalog.view().without_names();
-            let slow = self.committer.trees.slow_holders(&view, promise.old.clone(), HOLDERS_AWAITED_FOR).await;
             let others = Vec::from_iter(view.map.up().filter(|node| !slow.contains(node)));
             // Once all have restarted, each copy would wait for the same reads.
             if slow.is_empty() || slow.len() >= COPIES || others.len() < view.map.copies() {
@@ -413,6 +421,7 @@ impl Committer {
             stamp: 0,
             timeout,
             is_swap_unanswered: false,
+            slow_holders: Mutex::default(),
             unnamed: Vec::new(),
         };
         write.set_progress(0.0);

@@ -18,7 +18,9 @@ use crate::catalog::cache::ControllerSeen;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::ledger::with_checksum;
 use crate::catalog::patch::Patches;
-use crate::catalog::record::{Fitness, Heartbeat, INTERRUPTED, Revision, Standing, WriteRecord, WriteState};
+use crate::catalog::record::{
+    Fitness, Heartbeat, INTERRUPTED, Revision, Standing, Superseded, WriteRecord, WriteState,
+};
 use crate::catalog::snapshot::Pin;
 use crate::catalog::view::{KnownWrite, View};
 use crate::catalog::{Outcome, Read, Transaction, record};
@@ -197,7 +199,7 @@ impl Controller<'_> {
             let has_interrupted = self.interrupt_abandoned_writes(&view).await?;
             let mut partings = self.silent_voters(&view);
             partings.extend(self.unsettled_recovery(&view, &outcome));
-            self.hold_for(&partings, &view, outcome.stamp(record::RENOUNCED));
+            self.hold_for(&partings, &view, outcome.stamp(record::RENOUNCED)).await?;
             let unneeded = [self.settled_writes(&view), self.unread_manifests(&view)].concat();
             if !unneeded.is_empty() && self.are_interruptions_secure(&view, has_interrupted).await {
                 self.forget(&unneeded).await?;
@@ -494,11 +496,20 @@ impl Controller<'_> {
             || (short.len() < others.len() && (0..map.shard_count()).all(|shard| map.are_enough(shard, &others)))
     }
 
-    fn hold_for(&mut self, partings: &[Parting], view: &View, purged: Revision) {
-        let superseded = view.state.superseded.iter().map(|(stamp, _, it)| (it.manifest, *stamp));
-        let superseded = superseded.filter(|(_, stamp)| *stamp > purged);
-        let named = superseded.filter(|(manifest, stamp)| partings.iter().any(|it| it.may_name(*manifest, *stamp)));
-        self.held = named.map(|(manifest, _)| self.catalog.pins.pin(manifest)).collect();
+    async fn hold_for(&mut self, partings: &[Parting], view: &View, purged: Revision) -> Result<()> {
+        let is_named = |(stamp, _, it): &&(Revision, _, Superseded)| {
+            *stamp > purged && partings.iter().any(|parting| parting.may_name(it.manifest, *stamp))
+        };
+        let named = Vec::from_iter(view.state.superseded.iter().filter(is_named));
+        self.held = named.iter().map(|(.., it)| self.catalog.pins.pin(it.manifest)).collect();
+        // One that is carried would keep all that is ever appended to it, so it is made to stand alone.
+        for (stamp, key, carried) in named.into_iter().filter(|(.., it)| it.carried).take(BATCH_MAX).collect::<Vec<_>>()
+        {
+            let alone = Superseded { name: String::new(), carried: false, concerns: None, ..carried.clone() };
+            let unchanged = Transaction::default().expect(key, *stamp).expect(record::RENOUNCED, purged);
+            self.catalog.transact(&unchanged.put(key, &alone)).await?;
+        }
+        Ok(())
     }
 
     /// The keys of the superseded manifests that can be released.

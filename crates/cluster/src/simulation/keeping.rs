@@ -611,7 +611,16 @@ async fn what_had_a_name_when_a_voter_fell_silent_keeps_its_copies_while_that_ma
         crate::replication::given_up::renounce(&writer.catalog).await.unwrap();
         world.kill(4);
         sleep(MINUTE / 6).await;
-        let new = load(&writer, "new").await;
+        let mut new = load(&writer, "new").await;
+        let write = writer.committer.begin("old", Bytes::new()).await.unwrap();
+        let appended = writer.replicator.stage_bytes(write.id(), Place::Shard(0), "more".into()).await.unwrap();
+        new.push(appended.segment());
+        let append = async |now: crate::Names| {
+            let (segments, sources) =
+                ([&old[..], &new[new.len() - 1..]].concat(), Vec::from_iter(now.get("old").await?));
+            Ok(Decision::of("old", Change::Put { body: Bytes::new(), segments, trees: vec![], sources }))
+        };
+        write.commit(vec![appended], append).await.unwrap();
         join_all(["old", "new"].map(|name| drop_name(&writer, name))).await;
         world.fill_disk(5);
         sleep(2 * MINUTE).await;

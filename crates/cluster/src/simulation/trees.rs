@@ -294,7 +294,20 @@ async fn a_pin_has_others_take_the_copies_that_a_holder_is_slow_to_reread() {
     sleep(MINUTE).await;
     world.harm(rack[0], |machine| machine.unverified = [file].into());
     let (version, began) = (other.manifests.lookup("large").await.unwrap().unwrap(), Instant::now());
-    commit(&other, "pin", Change::Alias(version)).await.unwrap();
+    let pin = BTreeMap::from([("pin".to_owned(), Change::Alias(version)), ("busy".to_owned(), Change::Keep)]);
+    let write = other.committer.begin("pin", Bytes::new()).await.unwrap();
+    let keep_writing = async {
+        while began.elapsed() < MINUTE {
+            let change = Change::Put { body: Bytes::new(), segments: vec![], trees: vec![], sources: vec![] };
+            commit(&node(&world, rack[1]), "busy", change).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        pinned = write.commit(vec![], async |_| Ok(Decision { changes: pin.clone(), ..Decision::default() })) => pinned.unwrap(),
+        () = keep_writing => {}
+    }
     assert!(began.elapsed() < Duration::from_secs(12), "{:?}", began.elapsed());
     assert!(world.copies_of(&file) > COPIES);
 }
