@@ -4,6 +4,8 @@ use arrow::array::Array;
 use arrow::datatypes::DataType;
 use exact::{Code, DateOrder, Error, Result, Type, Value, Vector};
 
+use crate::shape::Shape;
+
 /// The type that holds whatever a column of this one would round or cut off.
 fn wider(ty: Type) -> Option<Type> {
     match ty {
@@ -26,15 +28,18 @@ fn differ(a: &Value, b: &Value) -> bool {
 /// Fails if a field says more than the value of this type that has been read from it.
 pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
     let has_only_a_clock = || field.iter().skip(11).all(|byte| b"0123456789:.".contains(byte));
-    match (ty, field) {
-        (_, [b'0', b'0'..=b'9', ..]) if ty.is_number() => return Err(refusal(ty, Type::Text)),
-        (Type::Date, _) if field.len() <= 10 => return Ok(()),
-        (Type::Timestamp, _) if has_only_a_clock() => return Ok(()),
-        // No fraction is read as an integer, and no text is inferred to be a float.
-        _ if ty.is_integer() || ty.is_float() => return Ok(()),
-        _ => {}
+    let text = || String::from_utf8_lossy(field);
+    match (ty, field.strip_prefix(b"-").unwrap_or(field)) {
+        (_, [b'0' | b'+', b'0'..=b'9', ..]) if ty.is_number() || ty.is_float() => Err(refusal(ty, Type::Text)),
+        (Type::Timestamptz, [_, _, _, _, b'-', _, _, b'-', ..]) if Shape::of(&text()) == Shape::Of(Type::Text) => {
+            Err(refusal(ty, Type::Text))
+        }
+        (Type::Date, _) if field.len() <= 10 => Ok(()),
+        (Type::Timestamp, _) if has_only_a_clock() => Ok(()),
+        // No fraction is read as an integer, and programs print a float's with more digits than it has.
+        _ if ty.is_integer() || wider(ty).is_none() || (ty.is_float() && field.contains(&b'.')) => Ok(()),
+        _ => needed_by(&text(), ty, order).map_or(Ok(()), |wide| Err(refusal(ty, wide))),
     }
-    needed_by(&String::from_utf8_lossy(field), ty, order).map_or(Ok(()), |wide| Err(refusal(ty, wide)))
 }
 
 /// The same of a folder's value, in which `month=01` is a number.
@@ -50,16 +55,23 @@ pub(crate) fn needed_by_folder(text: &str, ty: Type, order: DateOrder) -> Option
 /// A type that keeps the text's value, if this one reads it and changes it.
 fn needed_by(text: &str, ty: Type, order: DateOrder) -> Option<Type> {
     let wide = wider(ty)?;
-    let read = |ty| order.read(text, ty).ok()?.cast(ty, wide).ok();
+    let read = |ty| order.read(&order.read(text, ty).ok()?.to_text(ty)?, wide).ok();
     let is_changed_by = |ty| Some(differ(&read(ty)?, &read(wide)?));
-    is_changed_by(ty)?.then(|| match ty == Type::Date && is_changed_by(Type::Timestamp) == Some(false) {
-        true => Type::Timestamp,
-        false => wide,
-    })
+    let next = match ty {
+        Type::Date => Type::Timestamp,
+        Type::Float4 => Type::Float8,
+        _ => wide,
+    };
+    is_changed_by(ty)?.then(|| if is_changed_by(next) == Some(false) { next } else { wide })
 }
 
 /// Fails if another program's values are not those that have been `read` from them.
 pub fn check_foreign(array: &dyn Array, read: &Vector, order: DateOrder) -> Result<()> {
+    if read.ty != Type::Text && is_text(array.data_type()) {
+        let texts = Vector::from_foreign(array, Type::Text)?;
+        let mut texts = (0..array.len()).filter_map(|row| texts.value(row).to_text(Type::Text));
+        return texts.try_for_each(|text| check_text(text.as_bytes(), read.ty, order));
+    }
     let is_widened = read.ty.is_float() && matches!(array.data_type(), DataType::Float16 | DataType::Float32);
     let Some(wide) = wider(read.ty).filter(|_| !is_widened && *array.data_type() != read.ty.arrow()) else {
         return Ok(());
@@ -74,4 +86,12 @@ pub fn check_foreign(array: &dyn Array, read: &Vector, order: DateOrder) -> Resu
 
 fn is_exact(ty: &DataType) -> bool {
     ty.is_numeric() && !ty.is_floating()
+}
+
+fn is_text(ty: &DataType) -> bool {
+    use DataType::{Binary, BinaryView, Dictionary, LargeBinary, LargeUtf8, Utf8, Utf8View};
+    match ty {
+        Dictionary(_, values) => is_text(values),
+        _ => matches!(ty, Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView),
+    }
 }

@@ -32,10 +32,14 @@ impl Splitter {
     pub async fn start(text: Pieces, dialect: Dialect, skipped_lines: u64) -> Result<Splitter> {
         let mut splitter = Splitter { text: Some(text), dialect, pending: BytesMut::new(), next_line: 1 };
         splitter.fill().await?;
+        let mut last_lone_return = None;
         while splitter.next_line <= skipped_lines {
             match memchr2(b'\n', b'\r', &splitter.pending) {
                 Some(end) => {
                     let end_bytes = if splitter.pending[end..].starts_with(b"\r\n") { 2 } else { 1 };
+                    if end_bytes == 1 && splitter.pending[end] == b'\r' {
+                        last_lone_return = Some(splitter.next_line);
+                    }
                     splitter.pending.advance(end + end_bytes);
                     splitter.next_line += 1;
                 }
@@ -47,6 +51,11 @@ impl Splitter {
             splitter.fill().await?;
         }
         splitter.dialect.take_line_end_of(&splitter.pending);
+        let has_feeds = splitter.dialect.line_end == b'\n' && splitter.pending.contains(&b'\n');
+        if let Some(line) = last_lone_return.filter(|_| has_feeds) {
+            let message = format!("line {line} has a carriage return, which ends no line among the rows");
+            return Err(Error::new(Code::BAD_COPY, message).with_hint("Remove it, so that SKIP can count the lines."));
+        }
         Ok(splitter)
     }
 

@@ -160,6 +160,12 @@ fn a_skipped_title_says_nothing_of_how_the_rows_end() {
     for (title, first, later) in itertools::iproduct!(["Screens", "24\" screens"], ends, ends) {
         let text = format!("{title}{first}1{later}2{later}");
         node.write("file", &text);
-        assert_eq!(node.copy("FROM '~/file' (FORMAT csv, SKIP 1)"), "1 2", "{text:?}");
+        let said = node.copy("FROM '~/file' (FORMAT csv, SKIP 1)");
+        if first == "\r" && later != "\r" {
+            // It may as well be a stray one within the title.
+            assert_says(said, &["22P04", "line 1 has a carriage return"]);
+        } else {
+            assert_eq!(said, "1 2", "{text:?}");
+        }
     }
 }

@@ -368,6 +368,13 @@ class Folders(lake.LakeTest):
             self.assertEqual(self.rows(f"SELECT x FROM {name} WHERE n = 2"), [(values[1],)])
             self.assert_fails(f"COPY loaded FROM '{table.path}' (FORMAT parquet, INFER)", "42804", "in the folder x=")
 
+    def test_a_float_stays_one_beside_a_folder_that_it_holds(self):
+        table = Parquet(FOLDER, pa.table({"n": [1], "x": [float("inf")]}))
+        self.attach("t", table)
+        table.partition_by = "x"
+        table.append(pa.table({"n": [2], "x": [0.1 + 0.2]}))
+        self.assertEqual(self.rows("SELECT x FROM t ORDER BY n"), [(float("inf"),), (0.1 + 0.2,)])
+
     def test_a_later_folder_loses_neither_its_offset_nor_what_tells_it_apart(self):
         for first, later in (("2024-01-01 06:00:00", "2024-01-01 10:00:00+02:00"), ("7", "007")):
             table = Parquet(FOLDER, pa.table({"n": [1], "k": [first]}), "k")
