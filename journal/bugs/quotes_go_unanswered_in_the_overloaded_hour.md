@@ -27,6 +27,9 @@ A third, on cd0d531d at a load of 100 to 390, was watched with `pg_stat_activity
 
 **Fix.** A scenario waits for baselines at most ten times its `queue_timeout`, and for slices not at all while a line is too long. It then does without, and they are made in the background. The sender is unchanged.
 
+**The check still fails on a busy machine.** A fourth run, with that fix and at a load of 110 to 190, sent 2.82 times the traffic. It had 70,687 answers and 26,302 refusals. No `retain_those_at_risk` waited over 27 s, and no analyst over 38 s.
+But 1,518 `every_bill` and three quotes timed out, each after changing its node at least 18 times. The check has yet to run with the fix on an idle machine.
+
 **Test.** `evaluator::a_short_baseline_is_waited_for_only_so_long`, and that check.
 
 **Cost.** A scenario that does without reads more terms.
