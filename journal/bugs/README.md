@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1028 are mended, and 46 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1033 are mended, and 46 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -168,6 +168,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1028 are mended
 | [A query with the word `version` or `current_user` in it is computed in floats, or loses its error](a_word_sends_a_query_to_another_engine.md) | Such constructs get `0A000` beside the catalog's relations. No document offered them. |
 | [`COMPARE` on an accepted capture had its sides in two editions of a time zone](accepted_capture_compares_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [An accepted capture's terms met the new rules in the `SELECT`, or in a question's axis](accepted_capture_meets_new_rules_in_a_select_or_an_axis.md) | Such a `SELECT` gets `WI001` if the tables are gone. One that takes its zones from rows is not caught, nor one around a question in `FROM`, nor a join to a capture that has the new rules. |
+| [An accepted capture's old terms met new time-zone rules in a scenario's statement, and in a write](accepted_capture_meets_new_rules_in_a_statement_or_a_write.md) | They get `WI001` until the capture is refreshed. |
 | [An accepted capture's old terms met new time-zone rules in another part of a statement](accepted_capture_meets_new_rules_in_another_part.md) | Such statements are rerun or refused until the capture is refreshed. |
 | [An accepted capture took a bound parameter that was read by the new rules](accepted_capture_takes_a_parameter_of_another_edition.md) |  |
 | [An accepted capture answers a scenario that reads a changed time zone with a figure that neither edition gives](accepted_capture_takes_a_scenario_of_another_edition.md) | Such a scenario is rerun, or gets `WI001`. Only the capture's own zones are known to be unchanged, so any other counts. An accepted capture's sweeps go point by point, and it may do without cached levels. |
@@ -387,6 +388,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1028 are mended
 | [A statement's question missed an earlier change that named a table as its capture does](question_misses_a_change_by_a_tables_old_name.md) | Such a change must name the table as it is called today. |
 | [A question's statements computed in a widened column's old type](question_rounds_to_a_widened_columns_old_type.md) |  |
 | [A question went by the old type and default of a retyped column that it did not name](question_still_uses_a_retyped_columns_old_type_and_default.md) |  |
+| [A statement's question still computed in today's type under a `SWEEP` or a `COMPARE`](question_under_an_exploration_still_computes_in_todays_type.md) |  |
 | [A rebuild of an empty table by `DELETE` and `COPY` beside a `NEW_FILES` load leaves each file in it twice](rebuild_of_an_empty_table_takes_files_twice.md) | A plain load in a transaction block gets `40001` if `NEW_FILES` has taken one of its files meanwhile. |
 | [After a clean stop that one of five nodes does not survive, `whatif cluster recover` says to drop intact tables](recover_says_to_drop_intact_tables.md) | The command waits for nodes that are joining. |
 | [A refresh after a reload counted a formerly heavy key's rows twice](refresh_after_a_reload_counts_a_formerly_heavy_key_twice.md) | The one refresh after such a reload exchanges rows, or starts afresh. |
@@ -494,6 +496,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1028 are mended
 | [A `timestamp` on `pg_catalog` was shown as a `timestamptz`](timestamp_on_pg_catalog_gets_a_zone.md) | One more relation is derived when the listing changes. |
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
 | [`trace()` beside an accepted capture mixed two editions of a time zone](trace_beside_an_accepted_capture_mixes_two_editions.md) | That statement is refused until the capture is refreshed. |
+| [`trace()` found no rows for a key that the join casts to `real`](trace_carries_a_key_past_a_cast_that_rounds.md) |  |
 | [`trace()` carried only some keys across a join](trace_carries_only_some_keys_across_a_join.md) |  |
 | [`trace()` found no rows for a row whose key was a number's text](trace_compares_a_keys_text_with_the_other_sides_spelling.md) |  |
 | [`trace()` did not carry a key to a side of another type](trace_does_not_carry_a_key_of_another_type.md) | A key that fails on some row is not carried, which the trace finds out by a first try. |
@@ -501,6 +504,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1028 are mended
 | [`trace()` hid the rows whose partner a view had dropped](trace_hides_rows_whose_partner_a_view_drops.md) | Such a join reads its left rows twice. |
 | [`trace()` hid what a filter in `ON` dropped](trace_hides_what_a_filter_in_on_drops.md) |  |
 | [`trace()` lost a missing group whose key was a float or a plain numeric](trace_loses_a_missing_group_of_floats.md) |  |
+| [`trace()` said that a join dropped rows that have a partner](trace_says_that_a_join_drops_rows_that_have_a_partner.md) | The right side of such a join is read twice more. |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
 | [A question in a sweep's `SELECT` was rounded to the types of its twin in the axis](twin_question_takes_the_types_of_the_one_in_the_axis.md) |  |
 | [Two processes of one address could both hold its lease](twin_takes_over_within_a_heartbeat.md) |  |
@@ -939,6 +943,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1028 are mended
 | [An `EXISTS` got `53200` on 512 MiB, and was answered on 400 and on 700](exists_is_refused_where_a_smaller_node_spills.md) |  |
 | [A scenario with `EXISTS (SELECT * …)` was refused after a reload](exists_star_is_refused_after_a_reload.md) | It goes by a whole statement, so a `*` over another table in it counts too, as do `NATURAL` and `DISTINCT *`. |
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
+| [The fence that is put off never went up under a scenario, in a change, or in `sources()`](fence_that_is_put_off_never_goes_up_in_a_scenario_or_a_change.md) |  |
 | [A flag from an outer join had a new table refused](flag_of_an_outer_join_refuses_a_new_table.md) |  |
 | [A folder with a float of many digits made its table unreadable](folder_of_a_float_makes_its_table_unreadable.md) |  |
 | [A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`](grant_fails_a_running_refresh.md) |  |

@@ -9,7 +9,7 @@ Found by: a tester (a model) of the fixes, as a lead
 **Cause.** The captured rows were cast to today's types, as they are for an axis, which is described before it runs.
 
 **Fix.** A statement's question has the captured types (`Call::has_captured_types`), so it is also answered after a type has narrowed.
-If it is an exploration, the questions in its own `FROM` are described beforehand, and keep today's.
+[An exploration's questions](question_under_an_exploration_still_computes_in_todays_type.md) were left out at first.
 
 **Test.** `golden/question_after_an_alter.slt`.
 

@@ -29,7 +29,7 @@ const GROWTH_OPERATORS_MAX: usize = 4_000;
 /// The value of the idle column that marks the place of a fence.
 const FENCE: &str = "whatif.fence";
 
-fn is_place_of_a_fence(node: &Plan) -> bool {
+pub(crate) fn is_place_of_a_fence(node: &Plan) -> bool {
     matches!(node, Plan::Extend { value: Expr::Literal(Value::Text(text), _), .. } if &**text == FENCE)
 }
 

@@ -28,10 +28,10 @@ pub(crate) async fn change(
     let table = &scope.get(Kind::Table, &step.target)?.entry;
     let tables = Tables { call, scope, what_if, being_changed: (!step.is_insert()).then_some(&step.target.text) };
     if step.is_merge() {
-        let bound = call.binder(scope).merge(step, &table.table)?;
+        let bound = call.bind(scope, |mut binder| binder.merge(step, &table.table))?;
         return Ok(Outcome::Done(format!("MERGE {}", Box::pin(merge(loader, &tables, &table.table, bound)).await?)));
     }
-    let bound = call.binder(scope).change(step, &table.table)?;
+    let bound = call.bind(scope, |mut binder| binder.change(step, &table.table))?;
     let edit = match bound {
         BoundChange::Plain(change) => change.edit,
         BoundChange::Joined(joined) if joined.effect == Effect::Insert => {
@@ -88,7 +88,7 @@ pub(crate) async fn create_table_as(
     let created = definition::create_table(call, &definition).await?;
     let Some(table) = created.filter(|_| create.with_data) else { return Ok(Outcome::Done("CREATE TABLE AS".into())) };
     let tables = Tables { call, scope, what_if, being_changed: None };
-    let plan = || Ok(call.binder(scope).query(&create.select)?.plan);
+    let plan = || Ok(call.bind(scope, |mut binder| binder.query(&create.select))?.plan);
     if let Some(rows) = tables.insert_in_shards(loader, &table, plan).await? {
         return Ok(Outcome::Done(format!("SELECT {rows}")));
     }

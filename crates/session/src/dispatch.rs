@@ -53,6 +53,13 @@ pub(crate) async fn describe_resolved(
     point: &[Coordinate],
     depth: usize,
 ) -> Result<(Description, ResultShape)> {
+    if let Some(call) = resolver.captured_by {
+        let mut scope = names.scope.clone();
+        // What keeps it from those tables is told when it is run, and its rights have been checked.
+        if turn_to_pinned(call, statement, &mut scope, &names.mentioned, &names.what_if).boxed().await.is_ok() {
+            names.scope = scope;
+        }
+    }
     questions::describe(resolver, statement, &mut names, point, depth).boxed().await?;
     let Names { scope, mentioned, what_if, .. } = names;
     let mut binder = resolver.binder(&scope, point);
@@ -67,6 +74,10 @@ pub(crate) async fn describe_resolved(
             (fields, shape)
         }
     };
+    if !scope.pinned.is_empty() {
+        // Only a database can bind statements to those versions.
+        return Ok((Description { fields, ..Description::default() }, shape));
+    }
     // The binder is now at a point of the sweep, if the statement is one.
     ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
     if resolver.dates == Dates::Unambiguous {
@@ -191,6 +202,7 @@ pub(crate) fn run_inside<'a>(
             user_schema: call.settings.user_schema(&call.user.name),
             scenario: selected,
             key_rule: Default::default(),
+            captured_by: call.has_captured_types.then_some(call),
         };
         let (resolved, names) = resolver.resolve(statement, depth).await?;
         let command = &resolved.statement().command;
@@ -249,10 +261,7 @@ async fn run_resolved(
         external::prepare(call, &mut scope, &mentioned, &statement.command).boxed().await?;
     }
     if !call.captures_around.is_empty() {
-        let read = ask::read_beside_captures(&scope, &mentioned, &what_if)?;
-        let texts = what_if.steps().iter().map(|step| step.in_statement()).chain([statement.text.to_string()]);
-        let texts = Vec::from_iter(texts);
-        call.turn_to_pinned(&mut scope, &read, &texts).boxed().await?;
+        turn_to_pinned(call, statement, &mut scope, &mentioned, &what_if).boxed().await?;
     }
     if let Some(count) = call.only_checks {
         let asked =
@@ -294,6 +303,20 @@ async fn run_resolved(
         _ => None,
     };
     Ok((outcome, shape))
+}
+
+/// Has a question read the tables of the captures around it as those were captured.
+async fn turn_to_pinned(
+    call: &Call,
+    statement: &Statement,
+    scope: &mut Scope,
+    mentioned: &BTreeSet<String>,
+    what_if: &WhatIf,
+) -> Result<()> {
+    let read = ask::read_beside_captures(scope, mentioned, what_if)?;
+    let texts = what_if.steps().iter().map(|step| step.in_statement()).chain([statement.text.to_string()]);
+    let texts = Vec::from_iter(texts);
+    call.turn_to_pinned(scope, &read, &texts).await
 }
 
 /// The same rows, which can still be read after the commit of a transaction whose tables have no manifest.

@@ -37,6 +37,8 @@ pub(crate) struct Resolver<'a> {
     /// The named scenario under which the session asks captures.
     pub scenario: Option<&'a str>,
     pub key_rule: statement::KeyRule,
+    /// Present inside a question that [has captured types](statement::Call::has_captured_types). Its own are described with those.
+    pub captured_by: Option<&'a statement::Call>,
 }
 
 impl<'a> Resolver<'a> {

@@ -4,7 +4,7 @@ use algebra::Plan;
 use bytes::Bytes;
 use capture::ask;
 use dataflow::{Batches, Executor, Flow, statistics};
-use exact::{Error, Result, ZoneRules};
+use exact::{Error, Result};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use language::{CopyOptions, Explain, Recipient, Select, WhatIf};
 use load::Dialect;
@@ -35,9 +35,7 @@ pub(crate) fn reads_only_tables(scope: &Scope) -> bool {
 }
 
 async fn plain(call: &Call, scope: &Scope, select: &Select, recipient: Recipient, explain: bool) -> Result<Rows> {
-    let (query, zones) = ZoneRules::consulted_by(|| call.binder(scope).for_recipient(recipient).query(select));
-    let query = query?;
-    call.editions.lock().take_new(&zones)?;
+    let query = call.bind(scope, |binder| binder.for_recipient(recipient).query(select))?;
     if explain {
         let inputs = scope.inputs();
         let plan = algebra::optimize(query.plan, &statistics(&inputs))?;

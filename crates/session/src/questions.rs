@@ -115,7 +115,9 @@ impl Question {
         point: &[Coordinate],
         depth: usize,
     ) -> Result<(Vec<Field>, ResultShape)> {
-        let (resolver, statement) = (Resolver { scenario: None, ..resolver }, self.under(around, point));
+        // A statement's question may be asked for another capture.
+        let captured_by = resolver.captured_by.filter(|_| self.step.is_none());
+        let (resolver, statement) = (Resolver { scenario: None, captured_by, ..resolver }, self.under(around, point));
         let described = describe_at(resolver, &statement, &point_in(self.step.as_deref(), point), deeper(depth)?).await;
         let (description, shape) = described.map_err(without_position)?;
         Ok((description.fields.expect("only a statement with rows can stand in FROM"), shape))

@@ -45,6 +45,7 @@ pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
                 user_schema: None,
                 scenario: None,
                 key_rule: KeyRule::Today,
+                captured_by: None,
             };
             today.transaction.open_fresh().await?;
             // The strings of a call follow its asker's search path.

@@ -44,8 +44,7 @@ pub struct Call {
     /// The capture whose scenario has this question, or those that a sweep asks, if this gives its points. Where it reads their
     /// tables, it reads them as they were captured.
     pub captures_around: Arc<[tables::Found]>,
-    /// Whether it reads those tables in the captured types, as any subquery of a statement does. What an exploration asks has been
-    /// described beforehand, with the types of today.
+    /// Whether the first of them has it in a statement. Like any subquery there, it then reads that one's tables in the captured types.
     pub has_captured_types: bool,
     /// What the captures around it have made of the statements before it, each with the version of the table that it changes.
     pub changes_around: Arc<BTreeMap<StepId, (PinnedTable, Change)>>,
@@ -68,6 +67,16 @@ impl Call {
             Binder::new(relations, &self.arguments).at_time(self.transaction.began_at).with_dates(self.dates);
         binder.move_to(self.point.to_vec());
         binder
+    }
+
+    /// Binds something that is to be run. It fails if that takes new rules for a time zone, and the statement has taken the old.
+    pub fn bind<'a, T>(
+        &'a self,
+        relations: &'a dyn Relations,
+        work: impl FnOnce(Binder<'a>) -> Result<T>,
+    ) -> Result<T> {
+        let (bound, zones) = exact::ZoneRules::consulted_by(|| work(self.binder(relations)));
+        bound.and_then(|bound| self.editions.lock().take_new(&zones).map(|()| bound))
     }
 
     pub fn notice(&self, message: impl Into<String>) {

@@ -287,6 +287,8 @@ impl crate::Call {
                     return Err(refusal(Code::UNDECLARED, capture, what));
                 }
             }
+            let has_captured_types = self.has_captured_types
+                && pins.first().is_some_and(|(it, _)| std::ptr::eq(*it, &self.captures_around[0]));
             pins.sort_by_key(|(_, pinned)| pinned.number);
             let Some(&(capture, pinned)) = pins.first() else { continue };
             let own = &capture.entry.table.name;
@@ -306,7 +308,7 @@ impl crate::Call {
                 let position = |column: &TableColumn| {
                     let what = |how| format!("column \"{}\" of \"{name}\" {how} capture \"{own}\"", column.name);
                     match old.columns.iter().position(|it| it.name == column.name) {
-                        Some(place) if self.has_captured_types || holds(column.ty, old.columns[place].ty) => Ok(place),
+                        Some(place) if has_captured_types || holds(column.ty, old.columns[place].ty) => Ok(place),
                         Some(_) => Err(refusal(Code::AMBIGUOUS_COLUMN, capture, what("has another type than in"))),
                         None => Err(refusal(Code::UNKNOWN_COLUMN, capture, what("is newer than"))),
                     }
@@ -315,9 +317,7 @@ impl crate::Call {
                 let named_as = |table: &Table| {
                     let columns = table.columns.iter().zip(positions.clone());
                     let shown = columns.map(|(it, position)| match position {
-                        Ok(at) if self.has_captured_types => {
-                            Shown { ty: old.columns[at].ty, ..Shown::of(it, position) }
-                        }
+                        Ok(at) if has_captured_types => Shown { ty: old.columns[at].ty, ..Shown::of(it, position) },
                         _ => Shown::of(it, position),
                     });
                     let shown = shown.collect();

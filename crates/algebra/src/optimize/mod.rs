@@ -40,6 +40,10 @@ pub fn optimize(plan: Plan, sources: &Sources) -> Result<Plan> {
 }
 
 fn simplify(mut plan: Plan) -> Result<Plan> {
+    if crate::gate::is_place_of_a_fence(&plan) {
+        // It is too late for one, so its mark can be pruned.
+        plan.exprs_mut().into_iter().for_each(|mark| *mark = Expr::null(mark.ty()));
+    }
     for expr in plan.exprs_mut() {
         *expr = std::mem::replace(expr, true.into()).simplify()?;
     }

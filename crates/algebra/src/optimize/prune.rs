@@ -2,6 +2,7 @@
 
 use exact::{Column, Columns, Expr};
 
+use crate::gate::is_place_of_a_fence;
 use crate::{JoinKind, Plan, join_keys};
 
 /// Removes the columns, and the work behind them, that the result does not need.
@@ -17,7 +18,9 @@ fn exactly(plan: Plan, columns: Vec<Column>) -> Plan {
 /// The plan with at least the `wanted` among its columns.
 fn narrow(mut plan: Plan, mut wanted: Columns) -> Plan {
     let unwanted = |column: &Column| !wanted.contains(column);
+    let stays = is_place_of_a_fence(&plan);
     match &mut plan {
+        _ if stays => {}
         Plan::Scan { columns, .. } => columns.retain(|(_, column)| !unwanted(column)),
         Plan::Values { columns, rows } => {
             rows.iter_mut().for_each(|row| *row = select(std::mem::take(row), columns, &wanted));

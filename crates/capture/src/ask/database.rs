@@ -422,9 +422,10 @@ impl<S: Subqueries> Earlier<'_, S> {
         let Database { call, .. } = self.database;
         let Some(declaration) = self.database.declaration() else { return Ok(None) };
         if !step.is_joined {
-            return call.binder(self.database).setting(step, declaration);
+            return call.bind(self.database, |mut binder| binder.setting(step, declaration));
         }
-        let Some((place, plan)) = call.binder(self.database).joined_setting(step, declaration)? else {
+        let Some((place, plan)) = call.bind(self.database, |mut binder| binder.joined_setting(step, declaration))?
+        else {
             return Ok(None);
         };
         let mut rows = edits::Reader::rows(self, plan).boxed().await.map_err(|error| step.blame(error))?;
@@ -438,7 +439,7 @@ impl<S: Subqueries> Earlier<'_, S> {
             Some(table) => table,
             None => of_today.as_ref().map_or_else(|| changeable(tables, step), Ok)?,
         };
-        let bound = call.binder(self.database).change(step, table)?;
+        let bound = call.bind(self.database, |mut binder| binder.change(step, table))?;
         match bound {
             BoundChange::Plain(change) => Ok(change),
             BoundChange::Joined(joined) => self.inline(step, joined).boxed().await.map_err(|error| step.blame(error)),

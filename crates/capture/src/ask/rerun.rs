@@ -49,10 +49,13 @@ pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Resu
         let inputs = database.inputs(&query).await?;
         return Ok((algebra::optimize(database.edited(query), &statistics(&inputs))?, inputs));
     };
-    let query = with_parameters(
-        capture.bound_again(&asked.found.entry, |binder| binder.for_tracing())?.query.plan,
-        &asked.parameters(),
-    )?;
+    let has_a_fence =
+        capture.query().contains(&|node| matches!(node, Plan::Limit { count: Expr::Literal(Value::Null, _), .. }));
+    let traced = match has_a_fence {
+        true => capture.bound_again(&asked.found.entry, |binder| binder.for_tracing().with_all_fences())?,
+        false => capture.bound_again(&asked.found.entry, |binder| binder.for_tracing())?,
+    };
+    let query = with_parameters(traced.query.plan, &asked.parameters())?;
     let mut inputs = database.inputs(capture.query()).await?;
     inputs.extend(
         database.inputs(&Plan::Scan { source: algebra::Source::Named(table.name.clone()), columns: vec![] }).await?,

@@ -61,7 +61,7 @@ pub async fn answer(
     let zones_of_values = how.axes().iter().fold(call.zones_of_values.clone(), |zones, axis| zones.with(&axis.zones));
     exact::ZoneRules::note(|rules| rules.with(&zones_of_values));
     let subject = Subject {
-        call: Call { zones_of_values, has_captured_types: false, ..call.clone() },
+        call: Call { zones_of_values, ..call.clone() },
         scope: scope.clone(),
         what_if,
         select: select.clone(),

@@ -182,6 +182,7 @@ fn accepted_terms_answer_just_the_scenarios_that_take_no_new_rules() -> Result<(
     client.execute(&format!(
         "CREATE CAPTURE nights AS SELECT sum(id) {NIGHT} ALLOW (UPDATE calls SET id; INSERT INTO calls)"
     ))?;
+    client.execute("CREATE TABLE goal AS SELECT 0 AS n")?;
     client.execute(&format!("CREATE CAPTURE early AS SELECT id {NIGHT}"))?;
     let ask = |condition| format!("WHAT IF (UPDATE calls SET id = 0 WHERE {condition}) TABLE nights");
     let before = scalar(&mut client, &ask("id < 9"));
@@ -197,6 +198,9 @@ fn accepted_terms_answer_just_the_scenarios_that_take_no_new_rules() -> Result<(
         format!("SELECT sum - (SELECT sum(id) {NIGHT}) FROM (WHAT IF () TABLE nights) q"),
         format!("SELECT * FROM nights, (WHAT IF () SELECT sum(id) {NIGHT}) q"),
         "SELECT sum - (SELECT sum(id) FROM early) FROM nights".into(),
+        format!("WHAT IF (UPDATE goal SET n = (SELECT sum(id) {NIGHT})) SELECT sum - n FROM nights, goal"),
+        format!("UPDATE goal SET n = (SELECT * FROM (WHAT IF () TABLE nights) q) - (SELECT sum(id) {NIGHT})"),
+        "INSERT INTO goal SELECT sum FROM nights, calls WHERE at < '2026-01-10 06:00 Europe/Paris'".into(),
     ] {
         assert!(client.run(&mixed)?.is_err_and(|failure| failure.code == "WI001"), "{mixed}");
     }

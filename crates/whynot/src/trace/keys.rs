@@ -1,7 +1,7 @@
 //! The keys of joins and groups, by which a question reaches rows that the query has lost.
 
 use algebra::Plan;
-use exact::{Aggregate, Column, Expr, Fold, Function, Value};
+use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value};
 use provenance::across;
 
 use super::Care;
@@ -85,9 +85,14 @@ fn moved(value: &Expr, key: &Expr, other: &Expr) -> Option<Expr> {
 fn bare(value: &Expr) -> &Expr {
     match value {
         Expr::Call { function: Function::Canonical, args, .. } => bare(&args[0]),
-        Expr::Call { function: Function::Cast, args, ty } if args[0].ty().common(*ty) == Some(*ty) => bare(&args[0]),
+        Expr::Call { function: Function::Cast, args, ty } if only_widens(args[0].ty(), *ty) => bare(&args[0]),
         _ => value,
     }
+}
+
+fn only_widens(from: Type, to: Type) -> bool {
+    let rounds = to.is_float() && !matches!((from, to), (Type::Int2, _) | (Type::Int4 | Type::Float4, Type::Float8));
+    from.common(to) == Some(to) && !rounds
 }
 
 /// Equal values may be spelled differently, so an aggregate groups by their canonical form and shows the `min` of its spellings.

@@ -237,8 +237,11 @@ impl<'a> Trace<'a> {
         let undropped =
             (is_plain && care < Care::KeepsGuards).then(|| self.undropped(right, &links, &wanted)).flatten();
         let has_dropped = undropped.is_some();
-        let ours =
-            self.rows(left, wanted.clone().before_joining(kind, undropped.unwrap_or_else(|| open.clone()), &links))?;
+        let before = match undropped.or_else(|| (is_plain && !filters.is_empty()).then(|| open.clone())) {
+            Some(undropped) => self.before_dropping(wanted.clone(), [open.clone(), undropped], &links, &filters),
+            None => wanted.clone().before_joining(kind, open.clone(), &links),
+        };
+        let ours = self.rows(left, before)?;
 
         let own = wanted.conditions.iter().filter(|condition| is_over(condition, &right.columns()));
         let narrowing = Vec::from_iter(own.cloned().chain(implied));

@@ -1,15 +1,41 @@
 //! The partners that a join's left rows would have, if its right side dropped none.
 //!
-//! A call of a customer in the North belongs to the North, also if a view of active customers has left that customer out.
+//! A call of a customer in the North belongs to the North, also if a view of active customers has left that customer out. But if the
+//! view has another row of that customer, in the South, the call belongs only there.
 
 use algebra::{JoinKind, Plan};
-use exact::{Columns, Expr};
+use exact::{Columns, Expr, Function, Type};
 
 use super::keys::links_and_filters;
-use super::wanted::Wanted;
+use super::wanted::{Wanted, is_over, renaming, substitute};
 use super::{Care, Trace};
 
 impl Trace<'_> {
+    /// The question for a join's left rows. One goes by its `kept` partners, and by the `undropped` ones only if it has none.
+    pub(super) fn before_dropping(
+        &mut self,
+        wanted: Wanted,
+        [kept, undropped]: [Plan; 2],
+        links: &[Expr],
+        filters: &[Expr],
+    ) -> Wanted {
+        let [is_kept, has_partner] = [(); 2].map(|()| self.fresh.column(Type::Bool));
+        let (copy, mut on) = (kept.renumbered(&mut self.fresh), [links, filters].concat());
+        on.iter_mut().for_each(|condition| substitute(condition, &renaming(&kept.columns(), &copy.columns())));
+
+        let columns = [undropped.columns(), vec![is_kept]].concat();
+        let own = filters.iter().filter(|filter| is_over(filter, &kept.columns())).cloned().collect();
+        let inputs = [(kept.filter(own), true), (undropped, false)]
+            .map(|(rows, flag)| rows.extend(is_kept, flag.into()).keep(columns.clone()).renumbered(&mut self.fresh));
+        let has_none = Expr::Call { function: Function::Not, args: vec![has_partner.into()], ty: Type::Bool };
+        let links = [links, &[Expr::any([is_kept.into(), has_none])]].concat();
+        wanted.before_joining(JoinKind::Inner, Plan::Union { inputs: inputs.into(), columns }, &links).before_joining(
+            JoinKind::Mark(has_partner),
+            copy,
+            &on,
+        )
+    }
+
     /// The right side's rows before its own filters and joins drop any, with the columns that the `links` and the question read.
     /// Absent if that makes no difference.
     pub(super) fn undropped(&self, right: &Plan, links: &[Expr], wanted: &Wanted) -> Option<Plan> {
