@@ -8,7 +8,7 @@ Found by: a tester (a model) of the fixes to questions
 
 **Cause.** Those plans are pruned before they are tried, which took the fence's mark out. `sources()` bound the query again without its fences.
 
-**Fix.** The mark stays until the plan is optimised. `sources()` puts all fences up if the capture has one.
+**Fix.** The mark stays until the plan is optimised. `sources()` puts all fences up if the capture has one, and traces its rows through them.
 
 **Test.** `golden/computed_key_of_a_dropped_row.slt`.
 

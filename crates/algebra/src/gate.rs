@@ -90,6 +90,13 @@ impl Plan {
         Plan::Limit { input: Box::new(self), offset, count: Expr::null(Type::Int8) }
     }
 
+    pub fn is_fence(&self) -> bool {
+        matches!(
+            self,
+            Plan::Limit { offset: Expr::Literal(Value::Int(0), _), count: Expr::Literal(Value::Null, _), .. }
+        )
+    }
+
     /// The same rows, which are [fenced](Plan::fenced) only once the plan is [gated](Plan::gated).
     pub fn with_fence_put_off(self, fresh: &mut Fresh) -> Plan {
         self.extend(fresh.column(Type::Text), Expr::Literal(Value::Text(FENCE.into()), Type::Text))

@@ -11,6 +11,14 @@ impl crate::Select {
     }
 }
 
+impl crate::Step {
+    /// Whether it names the columns of anything by their places, or fills its table's by those.
+    pub fn goes_by_places(&self) -> bool {
+        self.verb.visit(&mut ColumnLists).is_break()
+            || (self.is_insert() && crate::parse::has_star(&self.text) != Ok(false))
+    }
+}
+
 /// Stops at the first.
 struct ColumnLists;
 

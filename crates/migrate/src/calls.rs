@@ -3,6 +3,9 @@
 //! They get those that the earlier program would give at the upgrade. That takes the binder, so it comes after all else is converted.
 //! A `COMPARE` may find other keys today. Its columns are then found by their names, and one that is gone fails only whoever reads it.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use cluster::Cluster;
 use exact::Result;
 use futures::FutureExt;
@@ -33,10 +36,15 @@ pub(crate) async fn recorded(
     format: u8,
     describe: &Describe<'_>,
 ) -> Result<Entry> {
+    // Nothing inside a string can be recorded.
+    let has_moved = &AtomicBool::new(false);
     let as_meant = |question: String| {
         let describing = async move {
+            let has_strings = !question.starts_with('(');
             match Transaction::reading(cluster).write_out_question(old, &question).await {
-                Ok(question) => describe(question).await,
+                Ok(question) => describe(question).await.inspect(|described| {
+                    has_moved.fetch_or(has_strings && described.iter().any(|it| it.has_moved_inside), Relaxed);
+                }),
                 Err(error) => Calls::undescribed(error),
             }
         };
@@ -44,7 +52,14 @@ pub(crate) async fn recorded(
     };
     let (mut entry, mut calls) = (old.clone(), Calls::of(statement, &as_meant).await?);
     match &mut entry.body {
-        Body::Scenario(scenario) => scenario.calls = Some(calls),
+        Body::Scenario(scenario) => {
+            scenario.calls = Some(calls);
+            scenario
+                .names
+                .iter_mut()
+                .filter(|_| has_moved.load(Relaxed))
+                .for_each(|binding| binding.id = tables::Id::UNKNOWN);
+        }
         Body::View(view) => {
             // Its own columns show whether those of its question had already moved before the upgrade.
             let then = Vec::from_iter(entry.table.columns.iter().map(|column| column.name.clone()));
@@ -60,7 +75,10 @@ pub(crate) async fn recorded(
                 (true, false) => !then.iter().all(|name| now.contains(name)),
                 (false, has_list) => has_list && !now.starts_with(&then),
             };
-            if is_shifted || (format == v1::FORMAT && calls.columns.contains(&None) && picks_by_place(text)) {
+            if is_shifted
+                || has_moved.load(Relaxed)
+                || (format == v1::FORMAT && calls.columns.contains(&None) && picks_by_place(text))
+            {
                 view.refusal = Some(refusal(&entry.table.name));
             }
             // One that has just a question's columns tells their order.

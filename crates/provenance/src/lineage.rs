@@ -244,6 +244,9 @@ impl Tracer<'_> {
                 let over = |input: Plan| plan.clone().map_inputs(|_| Ok(input.clone())).expect("nothing fails");
                 self.traced(input, &with(&mut plan.reads().into_iter())).into_iter().map(over).collect()
             }
+            Plan::Limit { input, .. } if plan.is_fence() => {
+                self.traced(input, needed).into_iter().map(Plan::fenced).collect()
+            }
             Plan::Aggregate { input, keys, .. } => self.joined_back(plan, input, keys),
             Plan::Limit { input, .. } | Plan::Window { input, .. } => self.joined_back(plan, input, &input.columns()),
             Plan::Union { inputs, columns } => {

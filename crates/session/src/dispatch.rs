@@ -87,6 +87,7 @@ pub(crate) async fn describe_resolved(
     if let Command::Explore { how, select, .. } = &statement.command
         && !description.inferred.is_empty()
     {
+        let mut first_uses = None;
         for own in
             explore::points_of_each_type(&mut resolver.binder(&scope, point), &scope, &what_if, how.axes(), select)?
         {
@@ -97,6 +98,9 @@ pub(crate) async fn describe_resolved(
             // What fails at only some points does so when it is run, and then names the point.
             if there.query(select).and_then(|_| ask::check_scenario(&mut there, &scope, &mentioned, &what_if)).is_ok() {
                 description.widen_parameters(&Description::of_parameters(&there));
+                let uses = there.integer_uses();
+                let first = first_uses.get_or_insert_with(|| uses.to_vec());
+                description.widened.extend((0..uses.len()).filter(|at| uses[*at] != first[*at]));
             }
         }
     }

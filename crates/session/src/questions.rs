@@ -47,7 +47,7 @@ pub(crate) struct Question {
     /// The statements that come before its own, if none is left out.
     pub around: WhatIf,
     /// The statement that reads it, if one does: one of the scenario, or of a call such as `what_if()`.
-    step: Option<Arc<Step>>,
+    pub step: Option<Arc<Step>>,
 }
 
 impl Question {

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use cluster::Cluster;
 use exact::{Error, Result, Type, Value};
 use futures::FutureExt;
-use language::{Answer, Coordinate, Dates, Reading, Statement};
+use language::{Answer, Command, Coordinate, Dates, Reading, Statement, WhatIf};
 use statement::{KeyRule, Role, User};
 use tables::{ADMINISTRATOR, Calls, Describe, Described, Entry, Kind, Transaction};
 
 use crate::dispatch::describe_at;
 use crate::names::Resolver;
+use crate::questions::deeper;
 
 type Columns = Vec<(String, Type)>;
 
@@ -20,7 +21,7 @@ pub(crate) fn describer(resolver: Resolver<'_>) -> Box<Describe<'_>> {
     Box::new(move |item| {
         let describing = async move {
             let Guesses { columns, tables } = Guesses::of(resolver, &item, &[resolver.search_path.to_vec()]).await?;
-            Ok(agreed(&columns).map(|columns| Described { columns, tables }))
+            Ok(agreed(&columns).map(|columns| Described { columns, tables, has_moved_inside: false }))
         };
         describing.boxed()
     })
@@ -60,7 +61,12 @@ pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
                 None if Guesses::of(today, &item, &paths).await?.columns != columns => Some(merged(&columns)),
                 agreed => agreed,
             };
-            Ok(columns.map(|columns| Described { columns, tables }))
+            let mut has_moved_inside = false;
+            for search_path in &paths {
+                let found = moved_inside(Resolver { key_rule, search_path, ..today }, &item).await;
+                has_moved_inside |= found.map(Some).or_else(Calls::undescribed)? == Some(true);
+            }
+            Ok(columns.map(|columns| Described { columns, tables, has_moved_inside }))
         };
         // The binder needs a worker's stack.
         let task = tokio::spawn(scheduler::fail_on_panic(describing.boxed()));
@@ -121,6 +127,30 @@ async fn tables_read(resolver: Resolver<'_>, statement: &Statement) -> Result<Ve
         }
     }
     Ok(tables.into_iter().map(|found| found.entry).collect())
+}
+
+/// See [`Described::has_moved_inside`]. `then` has the earlier rule for keys.
+async fn moved_inside(then: Resolver<'_>, item: &str) -> Result<bool> {
+    let mut pending = vec![(Statement::parse(&format!("SELECT * FROM {item} AS input"))?, 0, false)];
+    while let Some((statement, depth, is_taken_by_places)) = pending.pop() {
+        if is_taken_by_places {
+            let mut names = vec![];
+            for key_rule in [then.key_rule, KeyRule::Today] {
+                let fields = describe_at(Resolver { key_rule, ..then }, &statement, &[], depth).await?.0.fields;
+                names.push(Vec::from_iter(fields.into_iter().flatten().map(|field| field.name)));
+            }
+            if names[0] != names[1] {
+                return Ok(true);
+            }
+        }
+        let (resolved, names) = then.resolve(&statement, depth).await?;
+        let has_list = matches!(&resolved.statement().command, Command::Select { select, .. } | Command::Explore { select, .. } if select.has_column_list());
+        for question in &names.inner {
+            let by_places = question.step.as_ref().map_or(has_list, |step| step.goes_by_places());
+            pending.push((question.under(&WhatIf::default(), &[]), deeper(depth)?, by_places));
+        }
+    }
+    Ok(false)
 }
 
 /// It may read the inputs of a sweep around it, whose types are not known. These give each in turn another type, and then all.

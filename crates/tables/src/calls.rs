@@ -20,6 +20,8 @@ pub struct Described {
     pub columns: Vec<(String, Type)>,
     /// Those that it reads.
     pub tables: Vec<Arc<Entry>>,
+    /// For a migration: whether it takes columns by their places, and has a question inside it that has others today.
+    pub has_moved_inside: bool,
 }
 
 impl Calls {

@@ -103,6 +103,7 @@ impl<'a> Database<'a> {
             self.check_names(step).await?;
             if let Some(change) = self.made_further_out(step) {
                 self.other_changes.push(change);
+                counts.push(None);
                 continue;
             }
             if let Some(call) = asking.as_ref().filter(|_| step.is_joined) {

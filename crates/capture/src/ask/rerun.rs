@@ -49,9 +49,7 @@ pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Resu
         let inputs = database.inputs(&query).await?;
         return Ok((algebra::optimize(database.edited(query), &statistics(&inputs))?, inputs));
     };
-    let has_a_fence =
-        capture.query().contains(&|node| matches!(node, Plan::Limit { count: Expr::Literal(Value::Null, _), .. }));
-    let traced = match has_a_fence {
+    let traced = match capture.query().contains(&Plan::is_fence) {
         true => capture.bound_again(&asked.found.entry, |binder| binder.for_tracing().with_all_fences())?,
         false => capture.bound_again(&asked.found.entry, |binder| binder.for_tracing())?,
     };

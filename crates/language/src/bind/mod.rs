@@ -242,6 +242,11 @@ impl<'a> Binder<'a> {
         another.with_dates(self.typing.dates)
     }
 
+    /// How often each argument has been taken for an integer.
+    pub fn integer_uses(&self) -> &[usize] {
+        &self.typing.integer_uses
+    }
+
     /// Gives a capture all the fences that a plain query gets, though it folds no terms through them.
     pub fn with_all_fences(mut self) -> Binder<'a> {
         self.builder.fences_all_copies = true;

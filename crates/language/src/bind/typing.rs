@@ -51,6 +51,8 @@ pub(super) struct Typing<'a> {
     inferred: Vec<Option<Type>>,
     /// For each argument or its members: a type that holds its values in all statements so far, and whether they differ in type.
     widest: Vec<Option<(Type, bool)>>,
+    /// For each, how often it or its members have been taken for integers.
+    pub integer_uses: Vec<usize>,
     /// As `inferred`, but of the statement at hand, of which a scenario has several. Later uses have this type too.
     settled: Vec<Option<Type>>,
     /// As `settled`, of the members of those that have been used as arrays.
@@ -77,6 +79,7 @@ impl<'a> Typing<'a> {
         Typing {
             arguments,
             inferred: vec![None; arguments.len()],
+            integer_uses: vec![0; arguments.len()],
             widest: vec![None; arguments.len()],
             settled: vec![None; arguments.len()],
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
@@ -143,6 +146,7 @@ impl<'a> Typing<'a> {
     }
 
     fn widen(&mut self, argument: usize, ty: Type) {
+        self.integer_uses[argument] += usize::from(ty.is_integer());
         let (widest, differs) = self.widest[argument].get_or_insert((ty, false));
         // A driver would send a day as its own midnight, which in UTC may be on the day before.
         if *widest == Type::Timestamptz && ty.is_moment() {

@@ -16,5 +16,7 @@ CREATE VIEW by_place AS SELECT d FROM answer('COMPARE SELECT * FROM (WHAT IF () 
 CREATE VIEW by_name AS SELECT cost_baseline FROM answer('COMPARE SELECT * FROM (WHAT IF () TABLE by_plan) q') c;
 CREATE SCENARIO same AS
   (UPDATE l SET cost = (SELECT d FROM answer('COMPARE SELECT * FROM (WHAT IF () TABLE by_plan) q') c (a, b, c, d)));
+CREATE VIEW inside AS SELECT * FROM answer('SELECT d FROM (COMPARE SELECT * FROM (WHAT IF () TABLE by_plan) q) c (a, b, c, d)');
+CREATE VIEW named_inside AS SELECT a FROM answer('SELECT cost_baseline FROM (COMPARE SELECT * FROM (WHAT IF () TABLE by_plan) q) c') s (a);
 CREATE SCHEMA fin;
 CREATE CAPTURE fin.by_plan AS SELECT plan, sum(customer) FROM l GROUP BY plan;

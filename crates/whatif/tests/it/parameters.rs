@@ -133,6 +133,8 @@ fn a_sweep_takes_the_fraction_that_it_has_described() {
     raw.exchange(&[query("CREATE TABLE t AS SELECT 100.0 AS fee")], b'Z');
     let twentieth = [1_i16, -1, 0, 2, 500].map(i16::to_be_bytes).concat();
     for sql in [
+        "WHAT IF (DELETE FROM t WHERE fee < $1) SWEEP $f IN (1, 0.9) SELECT 'n' || (fee * ($f + $1))::int FROM t",
+        "WHAT IF (DELETE FROM t WHERE fee < $1; UPDATE t SET fee = fee * ($f + $1)) SWEEP $f IN (1, 0.9) SELECT 'n' || fee::int FROM t",
         "SWEEP $f IN (1, 0.9) SELECT 'n' || (fee * ($f + $1))::int FROM t",
         "WHAT IF (UPDATE t SET fee = fee * ($f + $1)) SWEEP $f IN (0.9, 1) SELECT 'n' || fee::int FROM t",
     ] {

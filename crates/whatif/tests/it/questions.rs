@@ -331,3 +331,15 @@ fn a_sweep_of_many_points_tells_of_a_mistyped_number() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_question_counts_its_own_changes_beside_those_that_it_takes_over() -> Result<()> {
+    let (_service, mut client) = started()?;
+    client.execute(
+        "SET count_changes = on;
+         WHAT IF (UPDATE plans SET fee = 1 WHERE plan_id = 1; DELETE FROM sheet WHERE plan_id = 77; DELETE FROM plans WHERE plan_id = 77;
+           UPDATE plans SET fee = (SELECT * FROM (WHAT IF () SELECT count(*) FROM sheet, plans) q)) TABLE fees",
+    )?;
+    assert!(!client.notices.iter().any(|notice| notice.contains("UPDATE plans changes no row")));
+    Ok(())
+}
