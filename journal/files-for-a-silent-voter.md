@@ -13,7 +13,11 @@
 The recovered side already did the same for the nodes that it had not heard from, so both now make a `Parting` (`cluster/src/control/parting.rs`). The controller holds those manifests as a reader would.
 That gives their files three copies again, so that no disk has a file which is neither repaired nor collected.
 
-Nothing is stored for it. A new controller finds the voter silent anew, and so also keeps what has been named since.
+A voter counts by its seat, since one that has just restarted does not vote yet.
+
+A held manifest of which no node has a copy stops all collection, as a named one does, until the voter is retired. That takes three losses.
+
+No parting is stored. A new controller finds the voter silent anew, and so also keeps what has been named since.
 
 **What goes first.** A cluster cannot tell a cut from a death, and two promises hold beside a dead voter. A `PURGE` erases, and a drop makes room on full disks. So a purge lets go of all that is kept by then, and nothing is kept
 while half of the nodes have under 1 GiB to spare, or too few have that for a write's copies. To keep the files then would break those promises after any single loss, for the sake of a recovery that the manual warns against.

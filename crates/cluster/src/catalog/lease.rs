@@ -352,6 +352,7 @@ impl CatalogClient {
             zone: self.context.settings.zone.clone(),
             joining: old.me.is_none() && !self.is_struck_off(&old),
             votes: self.votes_here(),
+            has_an_empty_seat: self.backend.voting().is_some_and(|it| it.has_a_seat && !it.votes_here),
             fitness,
             busy_for: (self.context.settings.busy_for)(),
             seen: old.revision,

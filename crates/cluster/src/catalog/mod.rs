@@ -136,6 +136,8 @@ pub(crate) trait Catalog: Send + Sync {
 pub(crate) struct Voting {
     pub voters: usize,
     pub votes_here: bool,
+    /// Whether the catalog counts on a voter at this node's address, be it running or not.
+    pub has_a_seat: bool,
 }
 
 /// If every key has the stamp expected, makes the changes. Either way it then reads.

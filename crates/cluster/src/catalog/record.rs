@@ -127,6 +127,9 @@ pub struct Heartbeat {
     /// Whether it asks to be let in, which a node that has been struck off never does again.
     pub joining: bool,
     pub votes: bool,
+    /// Whether it has a seat among the voters though it does not vote, as just after a restart.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_an_empty_seat: bool,
     pub fitness: Fitness,
     /// See [`crate::context::Settings::busy_for`].
     pub busy_for: Duration,

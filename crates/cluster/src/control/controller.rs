@@ -482,7 +482,9 @@ impl Controller<'_> {
     /// nothing is kept for it once writes need the room.
     fn silent_voters(&self, view: &View) -> Vec<Parting> {
         let staying = view.map.members.values().filter(|member| !member.retiring);
-        let voters = staying.filter_map(|member| self.heartbeats.get(&member.address)).filter(|it| it.heartbeat.votes);
+        let voters = staying
+            .filter_map(|member| self.heartbeats.get(&member.address))
+            .filter(|it| it.heartbeat.votes || it.heartbeat.has_an_empty_seat);
         let partings = voters.filter_map(|it| Some(Parting { earliest: it.heartbeat.seen, latest: it.silent_by? }));
         let partings = Vec::from_iter(partings);
         if partings.is_empty() || self.has_room(&view.map) { partings } else { Vec::new() }

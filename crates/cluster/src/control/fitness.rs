@@ -68,8 +68,7 @@ async fn step_aside_while_limping(catalog: &CatalogClient, links: &Links) {
             || links.are_lossy()
             || (catalog.context.pulse.pace.is_slow() && links.lead_to_prompt_disks());
         let found = match limps && catalog.view().map.can_do_without(&settings.address) {
-            // However few the others are, they gain nothing by waiting for it.
-            _ if links.are_one_way() => Fitness::Unreached,
+            _ if links.are_one_way() && catalog.view().map.can_write_without(&settings.address) => Fitness::Unreached,
             true => Fitness::Limping,
             false => Fitness::Fit,
         };

@@ -277,7 +277,7 @@ impl Catalog for Etcd {
 
     async fn relieved(&self) {
         while let Endpoints::Voters(voter) = &self.endpoints
-            && voter.note(|known| known.has_a_seat())
+            && voter.note(|known| known.voting().has_a_seat)
         {
             voter.recheck_membership();
             tokio::time::sleep(RETRY_AFTER).await;

@@ -132,6 +132,12 @@ impl Map {
         losses_survived(up + 1) == 2 && (down <= self.members.len() / NODES_FOR_EACH_ASIDE || is_one_zone)
     }
 
+    /// Whether enough other nodes are up for a commit.
+    pub fn can_write_without(&self, address: &str) -> bool {
+        let others = self.up().filter(|node| self.address(*node) != address).count();
+        others >= self.copies().max(voters_for_a_change(self.node_count()))
+    }
+
     /// How many copies a commit needs. Nodes that are down do not lower it.
     pub fn copies(&self) -> usize {
         self.node_count().min(COPIES)

@@ -609,6 +609,10 @@ async fn what_had_a_name_when_a_voter_fell_silent_keeps_its_copies_while_that_ma
         let writer = node(&world, 6);
         let old = load(&writer, "old").await;
         crate::replication::given_up::renounce(&writer.catalog).await.unwrap();
+        if way_out == "retirement" {
+            world.traffic.lock().as_mut().unwrap().stopped_voter = Some(4);
+            node(&world, 4).catalog.refresh().await.unwrap();
+        }
         world.kill(4);
         sleep(MINUTE / 6).await;
         let mut new = load(&writer, "new").await;

@@ -192,7 +192,9 @@ impl Catalog for Port {
     }
 
     fn voting(&self) -> Option<Voting> {
-        self.world().count(|_| Voting { voters: VOTERS, votes_here: self.node < VOTERS })
+        let has_a_seat = self.node < VOTERS;
+        let votes_here = |traffic: &Traffic| has_a_seat && traffic.stopped_voter != Some(self.node);
+        self.world().count(|traffic| Voting { voters: VOTERS, votes_here: votes_here(traffic), has_a_seat })
     }
 
     fn guides(&self) -> Vec<String> {

@@ -196,12 +196,9 @@ impl Known {
 
     pub fn voting(&self) -> Voting {
         let votes = |member: &EtcdMember| member.is_filled_by(self.state);
-        Voting { voters: self.membership.voters().count(), votes_here: self.membership.voters().any(votes) }
-    }
-
-    /// Whether the catalog counts on a voter at this node's address, be it running or not.
-    pub fn has_a_seat(&self) -> bool {
-        self.voting().votes_here || self.membership.voters().any(|member| member.address == self.peering.address)
+        let votes_here = self.membership.voters().any(votes);
+        let has_a_seat = votes_here || self.membership.voters().any(|member| member.address == self.peering.address);
+        Voting { voters: self.membership.voters().count(), votes_here, has_a_seat }
     }
 
     /// Tells what a stopped etcd has left, given the outcome of reading its log.
