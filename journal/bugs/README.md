@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1036 are mended, and 46 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1039 are mended, and 46 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -242,6 +242,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1036 are mended
 | [After a capture's factor goes from 0.9 to 0.95, DuckDB reads a view of it ten times too large](duckdb_reads_a_view_ten_times_too_large.md) | A query on `pg_attribute` or `information_schema.columns` binds each such view that its user may see, and passes once over each capture's record. DuckDB reads a computed `numeric` as a `DOUBLE`, as it does from PostgreSQL, unless the query casts it. |
 | [DuckDB's `postgres_query` loses digits of a `numeric(p,s)` column](duckdb_reads_a_what_if_as_floats.md) |  |
 | [An emptied Parquet file gave fewer rows, unless its name ended in `.parquet`](emptied_parquet_file_of_another_name_gives_fewer_rows.md) |  |
+| [An empty file among Parquet files was judged by its name's length](empty_file_is_judged_by_its_names_length.md) |  |
 | [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
 | [Two keys of a `ROLLUP` become one if their parameters are equal](equal_parameters_merge_two_keys_of_a_rollup.md) | `SELECT s / $1 … GROUP BY ROLLUP (s / $2)` gets `42803` also when the two are equal, as in PostgreSQL. |
 | [A backslash in an array's unquoted member protected nothing](escape_in_an_array_is_lost.md) |  |
@@ -539,6 +540,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1036 are mended
 | [A view's `INSERT` without a list filled other columns after a reload](views_insert_fills_other_columns.md) |  |
 | [A view's question gives the baseline after some reloads](views_question_misses_a_reload.md) | Such views have to be made again, or their captures refreshed. The checks go by the view's words, so a word that only looks like the column or the scenario counts too. A scenario that version 0.2 made does not record its tables, and is not checked; nor is one that only another scenario names. [One refusal is still needless](view_is_refused_for_a_table_that_its_scenario_leaves.md), and so is [another](view_is_refused_after_a_rename_and_back.md). [A dropped column lifts the second refusal.](drop_column_lifts_the_views_refusal.md) |
 | [After a reload, a swap of columns turns a view's question to the other column](views_question_turns_to_a_swapped_column.md) |  |
+| [Under a filter on a figure, Waterfall lost the rows between a saved scenario's statements](waterfall_loses_filtered_rows_within_a_saved_scenario.md) |  |
 | [`what_if()` gave another answer beside a newer capture](what_if_function_changes_beside_a_newer_capture.md) |  |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
 | [`WHY NOT` counted held rows once for each subtotal](why_not_counts_held_rows_once_for_each_subtotal.md) | That count. |
@@ -1110,6 +1112,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1036 are mended
 | [A table of 1,200 columns with long names can never be purged, so its deleted rows cannot be erased](wide_table_can_never_be_purged.md) |  |
 | [The workbench compared nothing if a key with a fraction and an `integer` each tell the rows apart](workbench_compares_nothing_beside_an_integer.md) |  |
 | [The workbench cannot upload a file with 400 long headings](workbench_refuses_a_file_of_many_long_headings.md) |  |
+| [The workbench refused a Parquet file with a NaN in pandas' notes](workbench_refuses_parquet_with_a_nan_in_its_notes.md) |  |
 | [The workbench refused a sweep from `-20%`, and saving a scenario that was built on](workbench_refuses_plain_input.md) |  |
 
 ## Mended: too slow

@@ -29,11 +29,12 @@ fn differ(a: &Value, b: &Value) -> bool {
 pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
     let has_only_a_clock = || field.iter().skip(11).all(|byte| b"0123456789:.".contains(byte));
     let text = || String::from_utf8_lossy(field);
+    let is_inferred_a_text = || Shape::of(&text()) == Shape::Of(Type::Text);
     match (ty, field.strip_prefix(b"-").unwrap_or(field)) {
-        (_, [b'0' | b'+', b'0'..=b'9', ..]) if ty.is_number() || ty.is_float() => Err(refusal(ty, Type::Text)),
-        (Type::Timestamptz, [_, _, _, _, b'-', _, _, b'-', ..]) if Shape::of(&text()) == Shape::Of(Type::Text) => {
+        (_, [b'0' | b'+', b'0'..=b'9', ..]) if (ty.is_number() || ty.is_float()) && is_inferred_a_text() => {
             Err(refusal(ty, Type::Text))
         }
+        (Type::Timestamptz, [_, _, _, _, b'-', _, _, b'-', ..]) if is_inferred_a_text() => Err(refusal(ty, Type::Text)),
         (Type::Date, _) if field.len() <= 10 => Ok(()),
         (Type::Timestamp, _) if has_only_a_clock() => Ok(()),
         // No fraction is read as an integer, and programs print a float's with more digits than it has.

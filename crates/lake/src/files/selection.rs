@@ -29,6 +29,19 @@ fn is_marker(name: &str) -> bool {
     MARKERS.contains(&name) || commits::is_marker(name) || name.starts_with(TEMPORARY)
 }
 
+/// A pattern for the names that one writer gives to its data, such as `*.parq`, `part-#` or Hive's `#`. No marker has it.
+fn family_of(name: &str) -> String {
+    let is_number = |part: &str| part.chars().all(|sign| sign.is_ascii_digit() || sign == '-');
+    match (name.rsplit_once('.'), name.split_once(|sign: char| sign.is_ascii_digit())) {
+        (Some((_, ending)), _) if !is_number(ending) => format!("*.{ending}"),
+        // On S3 it may stand for an empty folder of a year or a day.
+        _ if is_number(name) => "?".repeat(name.len()),
+        // A UUID may begin with letters.
+        (_, Some((start, _))) => format!("{}#", start.trim_end_matches(|sign: char| sign.is_ascii_hexdigit())),
+        _ => name.to_owned(),
+    }
+}
+
 /// The first of so many names, for a notice.
 pub(super) fn some_names<'a>(names: impl Iterator<Item = &'a str>, count: usize) -> Option<String> {
     let more = (count > NAMES_SHOWN).then(|| format!("and {} more", count - NAMES_SHOWN));
@@ -177,8 +190,7 @@ impl Selection {
         let is_folder =
             |key: &str| files.iter().any(|file| file.key.strip_prefix(key).is_some_and(|rest| rest.starts_with('/')));
         self.empty.retain(|key| !is_folder(key));
-        // Without an ending, only its length tells Hive's `000001_0` from a marker such as `READY`.
-        let kind = |file: &File| ending(file).ok_or(file.name().len());
+        let kind = |file: &File| family_of(file.name());
         let kinds: BTreeSet<_> = files.iter().map(kind).collect();
         let like_data = self.maybe_texts.iter().filter(|file| kinds.contains(&kind(file))).map(|file| &file.key);
         let empty_like_data = like_data.sorted().find(|key| !is_folder(key)).cloned();

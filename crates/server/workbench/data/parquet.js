@@ -19,7 +19,13 @@ function typeOf(element, notes) {
 
 /** A named index of evenly spaced integers, which pandas keeps only in its notes. It is void once rows or columns are gone. */
 function rangeIndexOf(notes, columns, rows) {
-  const written = JSON.parse(notes.get("pandas") ?? "{}");
+  let written;
+  try {
+    written = JSON.parse(notes.get("pandas") ?? "{}");
+  } catch {
+    // Python writes a bare NaN. The server does without such notes too.
+    return [];
+  }
   const { name, start, stop, step } = written.index_columns?.[0] ?? {};
   const isWhole = Math.ceil((stop - start) / step) === rows && written.columns?.length <= columns.length;
   const isNew = typeof name === "string" && columns.every((column) => column.name !== name);

@@ -55,7 +55,7 @@ export function useFiltering(filters, { capture, statements, round }, trials) {
   const hasLost = `EXISTS (SELECT FROM ${picked} AND NOT ${isAmong(scenario, identity)})`;
   const hasNew = `EXISTS (SELECT FROM ${scenario} WHERE NOT ${isAmong(baseline, identity)})`;
   const tests = [...(statements.length ? [whatIf(statements)] : []), ...trials].map(
-    (trial) => `EXISTS (SELECT FROM (${trial} SELECT ${hasLost} AND ${hasNew} AS moved) AS trial WHERE moved)`,
+    (trial) => `EXISTS (SELECT FROM (${trial} SELECT count(*) HAVING ${hasLost} AND ${hasNew}) AS trial)`,
   );
   const moved = useSql(mixed === "f" && tests.length > 0 && `SELECT ${tests.join(" OR ")}`, round);
 

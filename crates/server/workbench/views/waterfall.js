@@ -7,7 +7,7 @@ import { whatIf } from "../sql.js";
 import { html } from "../vendor/libraries.js";
 import { Amount, Change, View, totalSql } from "./view.js";
 
-Waterfall.trials = ({ statements }) => statements.slice(1).map((_, last) => whatIf(statements.slice(0, last + 1)));
+Waterfall.trials = ({ statements }) => (statements.length ? [`${whatIf(statements)} COMPARE STEPWISE`] : []);
 
 export function Waterfall(scope) {
   if (!scope.statements.length) {

@@ -309,6 +309,11 @@ class Levers(Workbench):
                 expect(self.tile("Difference")).to_be_visible()
                 self.click(view)
                 expect(results).to_contain_text(text)
+        self.database.execute("CREATE OR REPLACE SCENARIO dearer AS (UPDATE dues SET fee = fee + 1; UPDATE dues SET fee = fee - 1)")
+        self.click("moving")
+        self.click("Waterfall")
+        self.field("A saved scenario").select_option("dearer")
+        expect(results).to_contain_text("cannot be followed")
 
     def test_a_lever_keeps_showing_its_value_when_the_data_changes(self):
         sql = """CREATE TABLE cuts AS SELECT * FROM (VALUES (0.00), (0.10)) v (discount);
@@ -692,6 +697,9 @@ class Files(Workbench):
         self.load("framed.parquet", frame.to_parquet(flavor="spark"))
         self.expect_text("Loaded 2 rows")
         self.assertEqual(self.ask("SELECT id, at FROM framed ORDER BY 1"), [(1, instant), (2, instant)])
+        frame.attrs["mean"] = float("nan")
+        self.load("noted.parquet", frame[:1].to_parquet())
+        self.expect_text("Loaded 1 row")
 
     def test_a_csv_file_as_a_spreadsheet_saves_it(self):
         self.load("saved.csv", '\ufeff"Plan name";Fee;Since\r\n"a\'); b";1.50;01/04/2026\r\nÅ;;\r\n'.encode())

@@ -227,10 +227,16 @@ class ParquetFolders(lake.LakeTest):
         self.assert_fails("TABLE t", "58P01", "-first.parquet is empty")
 
     def test_an_empty_file_that_is_named_as_the_data_are_is_an_error(self):
-        for name, full, empty in [("hive", "000000_0", "000001_0"), ("dask", "a.parq", "part.parq")]:
+        for name, full, empty in [
+            ("hive", "000000_0", "000001_0"),
+            ("inserted", "000000_0", "000000_0_copy_1"),
+            ("parts", "part-9", "part-10"),
+            ("daily", "sales.20260301", "sales.20260302"),
+            ("dask", "a.parq", "part.parq"),
+        ]:
             table = Parquet(FOLDER, numbers(1))
             Path(*table.data_files()).rename(Path(table.path, full))
-            for marker in ("READY", "_SUCCESS", "done.flag"):
+            for marker in ("READY", "_SUCCESS", "done.flag", "COMPLETE", "done.20260301", "2026"):
                 Path(table.path, marker).touch()
             self.attach(name, table)
             self.assertEqual(self.rows(f"TABLE {name}"), [(0,)])
