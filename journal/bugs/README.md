@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1039 are mended, and 46 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1040 are mended, and 46 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -874,6 +874,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1039 are mended
 | [No node could retire while any session had a temporary table](temporary_table_blocks_retiring.md) |  |
 | [A test could take a port's probe for its node, and fail](tests_probe_ports_by_listening.md) |  |
 | [Three full disks in two placement groups have a shuffle refused](three_full_disks_in_two_groups_refuse_a_shuffle.md) |  |
+| [`trace()` joined all the snapshots that a view filters out](trace_joins_all_snapshots_that_a_view_filters_out.md) | If the condition reads a value of each side that differs from day to day, those still multiply. |
 | [After a restart of all nodes, two that are short of disk keep the catalog down](two_short_disks_keep_the_catalog_down.md) |  |
 | [One failed read of `voter/membership` on every node keeps a cluster down, without a word](unread_membership_keeps_a_cluster_from_starting.md) |  |
 | [A version that a transaction held and had yet to read was neither repaired nor counted](unread_version_is_not_repaired.md) | A node reads manifests that its transactions may never need. While it holds one that is lost, each pass and audit takes a second longer. |

@@ -58,7 +58,8 @@ impl Trace<'_> {
                 *value = self.as_asked(value.clone());
             }
         });
-        Some(rows)
+        thin_joined_sides(&mut rows, needed.iter().copied().collect());
+        Some(rows.aggregate(needed, vec![]))
     }
 
     /// Takes the marked filters out, and has each marked inner join keep the side that has the `keys`. Says whether there was any.
@@ -94,5 +95,27 @@ impl Trace<'_> {
             _ => {}
         }
         plan.inputs_mut().into_iter().fold(has_changed, |so_far, input| self.relax(input, keys.clone()) | so_far)
+    }
+}
+
+/// Has each join meet only the distinct values that are `needed` of its sides. Without their filters those may repeat each row many
+/// times over, as daily snapshots do, and it matters only whether there is a partner.
+fn thin_joined_sides(plan: &mut Plan, mut needed: Columns) {
+    let is_join = match plan {
+        Plan::Aggregate { aggregates, .. } if !aggregates.is_empty() => return,
+        Plan::Window { .. } | Plan::Limit { .. } => return,
+        Plan::Union { inputs, .. } => {
+            needed.extend(inputs.iter().flat_map(Plan::columns));
+            false
+        }
+        _ => matches!(plan, Plan::Join { kind: JoinKind::Left, .. }),
+    };
+    needed.extend(plan.reads());
+    for input in plan.inputs_mut() {
+        thin_joined_sides(input, needed.clone());
+        let own = Vec::from_iter(input.columns().into_iter().filter(|column| needed.contains(column)));
+        if is_join && !own.is_empty() {
+            *input = input.take().aggregate(own, vec![]);
+        }
     }
 }
