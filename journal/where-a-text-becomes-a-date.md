@@ -8,17 +8,18 @@ Views are written out before the binder runs, so the statement's tokens were sea
 
 ## What was weighed
 
-Only the last was built.
+The last two were built.
 
 | Option | Why not, or why |
 |---|---|
 | Search the syntax tree | It has no types either: `'1.2.3'` and `at::date` would still be suspects. |
 | Let the binder refuse in stored SQL too | A session with the day first could not read a view that has `written::date`. |
-| Mark the views in the text that is written out | The marks would have to reach into the strings of calls, and stay out of what a capture stores. |
-| **Let the binder refuse everywhere. If it does, bind the session's own words alone** | Chosen (`session/src/date_style.rs`). |
+| Always mark the views in the text that is written out | The marks would have to stay out of what a capture stores. |
+| Let the binder refuse everywhere. If it does, bind again with each view as a bare list of columns | A view also brings captures, parameters and conditions. Without those, [a wrong date](bugs/day_first_scenario_through_a_view_has_the_month_first.md) passed, and [sound statements](bugs/day_first_scenario_does_not_see_a_views_capture.md) failed. |
+| **The same, but bind again with a mark on each view** | Chosen (`session/src/date_style.rs`). The binder excuses what is marked, and tells which calls and questions it met elsewhere. Those are checked in turn. |
 
 Most statements run under a binder that refuses, so a place that nobody has thought of gives an error and no wrong date.
-Only one whose stored SQL has such a place runs with the month first, and only after its own words have passed with each view as a list of columns.
+Only one whose stored SQL has such a place runs with the month first, and only after its own words have passed.
 
 Three parts have no statement's binder. A default and a sweep's values are computed as they are parsed, so they are parsed once more. A sweep's string has no type yet, and counts as a date if it can be one. A query on `pg_catalog` checks each value as it casts it.
 A named scenario is bound anew for each capture, so its tree is checked for what any types could make a date.

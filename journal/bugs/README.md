@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1040 are mended, and 46 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1047 are mended, and 47 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -19,6 +19,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1040 are mended
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
+| [A grantee may set an id whose minimum orders a capture's groups, and so read one customer's values](order_by_a_hidden_id_singles_out_a_customer.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
@@ -231,6 +232,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1040 are mended
 | [Under `DateStyle DMY`, a cast of a text that ends in an interval has the month first](day_first_cast_that_ends_in_an_interval_has_the_month_first.md) | Under `DMY`, a statement that reads more than tables is bound once more, and twice if its stored SQL makes a date of a text. |
 | [Under `DateStyle` DMY, odd spellings of a date beside a capture or a view had the month first](day_first_date_inside_what_if_has_the_month_first.md) |  |
 | [01/04/2026 was always loaded as 4 January](day_first_dates_cannot_be_declared.md) |  |
+| [Under `DateStyle DMY`, a scenario that reaches a capture through a view has the month first](day_first_scenario_through_a_view_has_the_month_first.md) |  |
+| [Under `DateStyle DMY`, a sweep's value has the month first](day_first_sweep_value_has_the_month_first.md) | Under `DMY`, a sweep cannot list `'1.2.3'`, as in version 0.4. |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A decimal comma passed for the delimiter, and floats had none](decimal_comma_is_misread.md) |  |
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
@@ -434,6 +437,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1040 are mended
 | [A scenario's `*` had the captured order of columns](scenario_star_has_the_old_order_of_columns.md) | A sweep with such a statement asks its points one by one, as after a rename. |
 | [A scenario's `*` kept a dropped last column](scenario_star_keeps_a_dropped_last_column.md) |  |
 | [After `ADD COLUMN`, a scenario's `*` left the new column out](scenario_star_leaves_out_an_added_column.md) | Such a statement gets `42703`, since the capture has no values for the column. |
+| [A schedule goes on with a view's former meaning, once that is made again over a new column](schedule_misses_a_view_made_again_over_a_new_column.md) |  |
 | [A scheduled capture stayed stale after its table was renamed](scheduled_capture_stays_stale_after_a_rename.md) | A rename alone no longer makes any capture stale. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
 | [`SEEK` cut its values to 32 bits](seek_cuts_its_values_to_32_bits.md) | A search across that limit asks its points one by one. A vector whose bounds do not prove a fit is read once more. |
@@ -679,6 +683,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1040 are mended
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |
 | [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
 | [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | Such a `DECLARE` writes lists. A cursor that reads only earlier files now needs a manifest too. |
+| [A grantee may set an id that is compared with its minimum without `=`](id_compared_without_an_equals_sign_singles_out_a_customer.md) |  |
 | [`CREATE TABLE IF NOT EXISTS` settled for an analyst's capture](if_not_exists_settles_for_an_analysts_capture.md) | PostgreSQL skips whoever owns the relation. |
 | [Errors told the names behind a link that leaves an `--import-folder`, and a link could be swapped after the check](import_folder_tells_of_links_that_leave_it.md) |  |
 | [Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups by customer](inserted_group_key_singles_out_a_customer.md) | Under `ALL`, such a user can no longer insert into that table or set such a key, until the owner adds a line for it. |
@@ -930,10 +935,12 @@ Each has a page: how it showed, its cause, its fix and its test. 1040 are mended
 | [`HAVING n > 0` did not spare `sum(x / n)` its error, if `n` was a plain `numeric`](condition_on_a_numeric_key_spares_no_row.md) | `HAVING min(n) > 0` of the key `n` spares the error too, where PostgreSQL raises it. |
 | [A materialised query failed on an unread column, though a contradiction inside an OR leaves it unread](contradiction_inside_an_or_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises no error, as in 0.2.2. |
 | [A materialised query failed on an unread column, though a contradiction with `NOT` leaves it unread](contradiction_with_denials_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises its error only if some row passes. |
+| [A grantee may not scale a fee whose median stands beside a `count(DISTINCT id)`](count_distinct_beside_a_median_takes_the_fee_away.md) |  |
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
 | [Sweeps in `FROM` that each fit alone got `53200`](crowded_statement_in_from_is_refused.md) | Its finished points are computed again. A sweep that has sent rows to its client can still be refused. |
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
 | [Under `DateStyle` DMY, `d + interval '1 day' AS date` was taken for a cast of text](day_first_refuses_a_column_named_date.md) |  |
+| [Under `DateStyle DMY`, statements without a date are refused beside stored SQL that has one](day_first_scenario_does_not_see_a_views_capture.md) |  |
 | [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) |  |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
@@ -1016,6 +1023,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1040 are mended
 | [A prepared query on `pg_catalog` failed if it had an alias of over 63 bytes](prepared_long_alias_on_pg_catalog_fails.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
 | [psql's `\password` always failed](psql_password_is_refused.md) |  |
+| [A capture over a view that `DROP COLUMN … CASCADE` has spared cannot be purged](purge_stops_at_a_view_that_cascade_spares.md) |  |
 | [A query was refused in its own turn, because others took the room out of theirs](query_is_refused_in_its_turn_while_others_are_served.md) | A query that can never find room is refused later while others in line do. |
 | [A question in parentheses was a syntax error after `USING`](question_after_using_is_a_syntax_error.md) |  |
 | [A statement's question went by the grants of the pinned version](question_goes_by_the_pinned_versions_grants.md) |  |

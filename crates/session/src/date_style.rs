@@ -4,19 +4,22 @@
 //! A statement that neither keeps nor reads such SQL has its own dates read with the day first. In any other, the binder refuses
 //! to make a date of a text whose order may matter.
 //!
-//! It is not told which parts of its text are views. So if it finds such a place, it is shown the session's own words once more, with
-//! each view as a bare list of columns and without named scenarios. If those pass, the place is in stored SQL.
+//! If it finds such a place, it is shown the statement once more, with a mark on each view, and excuses those and the named scenarios.
+//! If the rest passes, the place is in stored SQL. The text that is run has no marks, since a capture would keep them.
 
 use std::collections::BTreeSet;
 
 use capture::{ask, why_not};
 use exact::{Error, Result};
 use futures::FutureExt;
-use language::{Answer, Binder, Command, Dates, Statement, WhatIf, check_constants_are_unambiguous};
-use statement::Scope;
+use language::{
+    Answer, Binder, Command, Coordinate, Dates, Declaration, Mention, Rewritten, Statement, WhatIf,
+    check_constants_are_unambiguous, quote, quote_with_schema,
+};
 
-use crate::dispatch::describe_resolved;
+use crate::dispatch::{describe_resolved, fields};
 use crate::names::{Names, Resolver};
+use crate::questions;
 use crate::resolve::{Resolved, without_position};
 use crate::view_columns::points_for;
 
@@ -58,52 +61,100 @@ async fn with_day_first(
     if !bind(resolver, written, &[]).await.is_err_and(|error| Dates::is_refusal(&error)) {
         return Ok(Dates::Unambiguous);
     }
-    bind(Resolver { omits_stored_sql: true, ..resolver }, written, &[]).await.map(|()| Dates::AsStored)
+    bind(Resolver { excuses_stored_sql: true, ..resolver }, written, &[]).await.map(|()| Dates::AsStored)
 }
 
 /// Describes a statement, and refuses each date whose order may matter.
-async fn bind(resolver: Resolver<'_>, statement: &Statement, point: &[language::Coordinate]) -> Result<()> {
+async fn bind(resolver: Resolver<'_>, statement: &Statement, point: &[Coordinate]) -> Result<()> {
     let resolver = Resolver { dates: Dates::Unambiguous, ..resolver };
     let (resolved, names) = resolver.resolve(statement, 0).await?;
     let described = describe_resolved(resolver, resolved.statement(), names, point, 0).boxed().await;
     described.map(drop).map_err(|error| resolved.blame(error))
 }
 
-/// Binds the parts of a statement that its description has no need of.
-pub(crate) fn bind_the_rest(
-    binder: &mut Binder,
-    command: &Command,
-    scope: &Scope,
-    (mentioned, what_if): (&BTreeSet<String>, &WhatIf),
+/// The text with [`Dates::STORED`] on each view that it reads, if the resolver wants that.
+pub(crate) async fn with_views_marked(resolver: Resolver<'_>, text: &str) -> Result<Option<Rewritten>> {
+    if !resolver.excuses_stored_sql {
+        return Ok(None);
+    }
+    let mut marked = vec![];
+    for mention in Mention::all_in(text)? {
+        if mention.is_read()
+            && resolver.transaction.find(&mention.name).await?.is_some_and(|it| it.entry.view().is_some())
+        {
+            let item = format!("(SELECT * FROM {} AS {})", quote_with_schema(&mention.name), quote(Dates::STORED));
+            marked.push((mention.clone(), mention.replaced_by(item)));
+        }
+    }
+    Ok(Some(Rewritten::new(text, marked)))
+}
+
+/// Binds all that the session has written, also what a description has no need of. The scope has the questions' columns.
+pub(crate) async fn check_all_parts(
+    resolver: Resolver<'_>,
+    statement: &Statement,
+    names: &mut Names,
+    point: &[Coordinate],
+    depth: usize,
 ) -> Result<()> {
-    match command {
-        Command::CreateView(create) => _ = binder.another().fields(&create.select)?,
-        Command::CreateCapture(create) => _ = binder.capture(create)?,
-        _ => {}
-    }
-    let mut scenarios = vec![(what_if, what_if.names_read(mentioned.clone()))];
-    for (_, call) in scope.answers.values() {
-        let (Answer::WhatIf { capture, what_if } | Answer::Sources { capture, what_if, .. }) = call else { continue };
-        scenarios.push((what_if, what_if.names_read([capture.text.clone()].into())));
-        ask::check_scenario(binder, scope, &[capture.text.clone()].into(), what_if)?;
-        if let Answer::Sources { condition, .. } = call {
-            why_not::Question::bind(binder, scope, capture, condition).map_err(without_position)?;
+    let mut asked_within = vec![];
+    for question in &names.inner {
+        if !question.around.is_empty() {
+            asked_within.push((question.around.clone(), question.reach(resolver, &[], depth).await?.declarations));
         }
     }
-    // A column may be a text to one capture, and a date to another.
-    for (what_if, read) in scenarios {
-        for name in read.into_iter().filter(|name| scope.is_capture(name)) {
-            let asked = BTreeSet::from([name]);
-            let declarations = ask::declarations(scope, &asked)?;
-            let known = what_if.only(|place| declarations.iter().any(|it| what_if.steps()[place].is_known_to(it)));
-            ask::check_scenario(binder, scope, &asked, &known)?;
-        }
+    let own = bind_own_parts(&mut resolver.binder(&names.scope, point), statement, names, &asked_within)?;
+    if resolver.excuses_stored_sql {
+        names.inner.retain(|question| own.contains(&question.name));
+        questions::describe(resolver, statement, names, point, depth).boxed().await?;
     }
     Ok(())
 }
 
+/// Gives the session's own calls and questions. `asked_within` has the statements that questions stand under, with what those ask.
+fn bind_own_parts(
+    binder: &mut Binder,
+    statement: &Statement,
+    names: &Names,
+    asked_within: &[(WhatIf, Vec<Declaration>)],
+) -> Result<BTreeSet<String>> {
+    let Names { scope, mentioned, what_if, .. } = names;
+    match &statement.command {
+        Command::CreateView(create) => _ = binder.another().fields(&create.select)?,
+        Command::CreateCapture(create) => _ = binder.capture(create)?,
+        _ => _ = fields(binder, scope, what_if, statement)?,
+    }
+    let (mut pending, mut own) = (vec![(what_if, mentioned.clone())], BTreeSet::new());
+    while let Some((what_if, asked)) = pending.pop() {
+        ask::check_scenario(binder, scope, &asked, what_if)?;
+        // A column may be a text to one capture, and a date to another.
+        let declarations = ask::declarations(scope, &what_if.names_read(asked))?;
+        for step in what_if.unchecked().steps().iter().filter(|step| !step.is_from_named_scenario()) {
+            let within = asked_within.iter().filter(|(around, _)| around.has(step)).flat_map(|(_, asked)| asked);
+            for known in declarations.iter().copied().chain(within).filter(|it| step.is_known_to(it)) {
+                match (step.is_setting(), step.is_joined) {
+                    (true, true) => _ = binder.joined_setting(step, known)?,
+                    (true, false) => _ = binder.setting(step, known)?,
+                    (false, _) => _ = binder.change(step, &known.tables[&step.target.text])?,
+                }
+            }
+        }
+        for name in binder.own_calls().into_iter().filter(|name| own.insert(name.clone())) {
+            let Some((_, call)) = scope.answers.get(&name) else { continue };
+            let (Answer::WhatIf { capture, what_if } | Answer::Sources { capture, what_if, .. }) = call else {
+                continue;
+            };
+            pending.push((what_if, [capture.text.clone()].into()));
+            if let Answer::Sources { condition, .. } = call {
+                why_not::Question::bind(binder, scope, capture, condition).map_err(without_position)?;
+            }
+        }
+    }
+    Ok(own)
+}
+
 async fn check_named_scenario(resolver: Resolver<'_>, what_if: &WhatIf) -> Result<()> {
-    let resolver = Resolver { omits_stored_sql: true, scenario: None, ..resolver };
+    let resolver = Resolver { excuses_stored_sql: true, scenario: None, ..resolver };
     for step in what_if.steps() {
         step.check_unambiguous().map_err(|error| step.blame(error))?;
         for call in step.relations().into_iter().filter(|name| Answer::is_call(name)).collect::<Vec<_>>() {

@@ -60,7 +60,17 @@ pub(crate) async fn describe_resolved(
             names.scope = scope;
         }
     }
-    questions::describe(resolver, statement, &mut names, point, depth).boxed().await?;
+    // Which questions are the session's own is not known yet.
+    let unchecked = Resolver { dates: Dates::MonthFirst, ..resolver };
+    let of_questions = if resolver.excuses_stored_sql { unchecked } else { resolver };
+    questions::describe(of_questions, statement, &mut names, point, depth).boxed().await?;
+    if resolver.dates == Dates::Unambiguous {
+        let checked = date_style::check_all_parts(resolver, statement, &mut names, point, depth).boxed().await;
+        // Only an excuse needs proof. Otherwise the statement is run under a binder that refuses.
+        checked.or_else(
+            |error| if resolver.excuses_stored_sql || Dates::is_refusal(&error) { Err(error) } else { Ok(()) },
+        )?;
+    }
     let Names { scope, mentioned, what_if, .. } = names;
     let mut binder = resolver.binder(&scope, point);
     let (fields, shape) = match &statement.command {
@@ -80,9 +90,6 @@ pub(crate) async fn describe_resolved(
     }
     // The binder is now at a point of the sweep, if the statement is one.
     ask::check_scenario(&mut binder, &scope, &mentioned, &what_if)?;
-    if resolver.dates == Dates::Unambiguous {
-        date_style::bind_the_rest(&mut binder, &statement.command, &scope, (&mentioned, &what_if))?;
-    }
     let mut description = Description { fields, ..Description::of_parameters(&binder) };
     if let Command::Explore { how, select, .. } = &statement.command
         && !description.inferred.is_empty()
@@ -133,7 +140,12 @@ pub(crate) async fn grain(resolver: Resolver<'_>, statement: &Statement) -> Resu
     Grain::of(resolver.binder(&names.scope, &[]).query(select)?.plan, &names.scope).map(Some)
 }
 
-fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Statement) -> Result<Option<Vec<Field>>> {
+pub(crate) fn fields(
+    binder: &mut Binder,
+    scope: &Scope,
+    what_if: &WhatIf,
+    statement: &Statement,
+) -> Result<Option<Vec<Field>>> {
     Ok(match &statement.command {
         Command::Select { explain, select, .. } => {
             let query = binder.query(select)?;
@@ -201,7 +213,7 @@ pub(crate) fn run_inside<'a>(
             authority: &*call.authority,
             arguments: &call.arguments,
             dates: if depth == 0 { call.settings.dates() } else { call.dates },
-            omits_stored_sql: false,
+            excuses_stored_sql: false,
             search_path: &search_path,
             user_schema: call.settings.user_schema(&call.user.name),
             scenario: selected,

@@ -29,8 +29,8 @@ pub(crate) struct Resolver<'a> {
     pub authority: &'a dyn Authority,
     pub arguments: &'a [Argument],
     pub dates: Dates,
-    /// Whether views are taken for bare lists of columns, and named scenarios for empty: see [`crate::date_style`].
-    pub omits_stored_sql: bool,
+    /// Whether only the session's own dates have to be unambiguous: see [`crate::date_style`].
+    pub excuses_stored_sql: bool,
     pub search_path: &'a [String],
     /// The schema that `"$user"` has put into the search path.
     pub user_schema: Option<&'a str>,
@@ -46,6 +46,9 @@ impl<'a> Resolver<'a> {
     pub fn binder(&self, scope: &'a Scope, point: &[Coordinate]) -> Binder<'a> {
         let mut binder = Binder::new(scope, self.arguments).at_time(self.transaction.began_at).with_dates(self.dates);
         binder.move_to(point.to_vec());
+        if self.excuses_stored_sql {
+            binder.only_describe();
+        }
         binder
     }
 }
@@ -194,35 +197,9 @@ impl<'a> Lookup<'a> {
 
     /// Looks up what the statement's own scenario brings, and gives it with named scenarios written out.
     async fn add_scenario(&mut self, mentioned: &BTreeSet<String>, what_if: WhatIf) -> Result<WhatIf> {
-        let what_if = self.with_named_scenarios(what_if).await?;
+        let what_if = scenarios::written_out(self.transaction, what_if, &mut self.written_out).await?;
         let further = self.scenario_names(mentioned, &what_if).await?;
         self.add(further).await.map(|()| what_if)
-    }
-
-    async fn with_named_scenarios(&mut self, what_if: WhatIf) -> Result<WhatIf> {
-        let all = scenarios::written_out(self.transaction, what_if, &mut self.written_out).await?;
-        Ok(if self.resolver.omits_stored_sql {
-            all.only(|place| !all.steps()[place].is_from_named_scenario())
-        } else {
-            all
-        })
-    }
-
-    /// Gives the scope the columns that a view has today, and no rows.
-    async fn add_columns_of(&mut self, view: &str) -> Result<()> {
-        let stored = Resolver { dates: Dates::MonthFirst, omits_stored_sql: false, scenario: None, ..self.resolver };
-        let whole =
-            self.transaction.write_out_views(&format!("SELECT * FROM {}", language::quote_with_schema(view))).await?;
-        let table = match crate::dispatch::describe_at(stored, &Answer::question(&whole.text)?, &[], 1).await {
-            Ok((described, shape)) => {
-                self.scope.results.insert(view.to_owned(), shape);
-                language::Table::of_fields(view, &described.fields.unwrap_or_default())
-            }
-            // It may have a column that fails, and that the statement does not read.
-            Err(error) => self.transaction.find(view).await?.ok_or(error)?.entry.table.clone(),
-        };
-        self.scope.views.insert(view.to_owned(), (table, dataflow::Input::of_values(&[], &[])));
-        Ok(())
     }
 
     /// The names that a scenario brings, if it is for the relations of these names.
@@ -291,9 +268,6 @@ impl<'a> Lookup<'a> {
                 Some(view) => _ = self.scope.views.insert(name.to_owned(), view),
                 None => self.scope.add(self.transaction, [name.to_owned()]).await?,
             }
-            if self.resolver.omits_stored_sql && self.scope.to_write_out.remove(name) {
-                Box::pin(self.add_columns_of(name)).await?;
-            }
             self.scope.results.extend(ask::result_shape(&self.scope, name).map(|shape| (name.to_owned(), shape)));
         }
         Ok(self.scope.stored.contains_key(name) || self.scope.views.contains_key(name))
@@ -308,8 +282,9 @@ impl<'a> Lookup<'a> {
 
     /// A question with its views written out. That has to come before it is put under a scenario, which its text lacks.
     async fn over_tables(&mut self, question: &Statement) -> Result<Statement> {
-        let rewritten = self.transaction.write_out_views(&question.text).await?;
-        if !rewritten.is_changed() || self.resolver.omits_stored_sql {
+        let marked = Box::pin(crate::date_style::with_views_marked(self.resolver, &question.text)).await?;
+        let rewritten = self.transaction.write_out_views(marked.as_ref().map_or(&question.text, |it| &it.text)).await?;
+        if !rewritten.is_changed() {
             return Ok(question.clone());
         }
         for mention in language::Mention::all_in(&question.text)? {
@@ -342,7 +317,9 @@ impl<'a> Lookup<'a> {
             None => self.scope.get(Kind::Capture, capture).map(|found| &found.entry.table),
         };
         let table = table.map_err(without_position)?.clone();
-        *what_if = self.with_named_scenarios(what_if.clone()).await.map_err(without_position)?;
+        *what_if = scenarios::written_out(self.transaction, what_if.clone(), &mut self.written_out)
+            .await
+            .map_err(without_position)?;
         let further = self.scenario_names(&BTreeSet::from([capture.text.clone()]), what_if).await?;
         let shape = self.scope.results.get(&capture.text).filter(|_| traced.is_none()).cloned();
         self.scope.results.extend(shape.map(|shape| (name.clone(), shape)));

@@ -41,7 +41,7 @@ const ROW_NUMBER: Column = Column { id: 0, ty: Type::Int8 };
 /// A statement in `FROM`, at one of the places where it is read. The `depth` that its methods take is that of the statement around it.
 pub(crate) struct Question {
     /// It spells out the text, so others may have it too.
-    name: String,
+    pub name: String,
     /// With only its own scenario.
     statement: Arc<Statement>,
     /// The statements that come before its own, if none is left out.
@@ -130,7 +130,7 @@ impl Question {
     }
 
     /// What it reads, and which of these inputs.
-    fn reach<'a>(
+    pub fn reach<'a>(
         &'a self,
         resolver: Resolver<'a>,
         inputs: &'a [&'a str],

@@ -181,6 +181,14 @@ impl Resolver<'_> {
             resolved.qualify(&|mention| qualify(mention, Use::of(&statement.command, self.scenario.is_some())))?;
         }
         refuse_temporary_in_lasting(&resolved.qualified)?;
+        if depth == 0
+            && self.excuses_stored_sql
+            && let Some(marked) =
+                Box::pin(crate::date_style::with_views_marked(*self, &resolved.qualified.text)).await?
+        {
+            resolved.qualified = Cow::Owned(Statement::parse(&marked.text).map_err(without_position)?);
+            resolved.steps.push(marked);
+        }
         let mut names =
             Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
         // Further in, and once views are written out, a `WITH` may stand around a view's question and mean nothing to it.

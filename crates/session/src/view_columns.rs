@@ -41,7 +41,7 @@ pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
                 authority: &user,
                 arguments: &[],
                 dates: Dates::MonthFirst,
-                omits_stored_sql: false,
+                excuses_stored_sql: false,
                 search_path: &[],
                 user_schema: None,
                 scenario: None,

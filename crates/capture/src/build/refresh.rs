@@ -5,14 +5,14 @@
 use dataflow::statistics;
 use exact::{Code, Error, Result};
 use language::{
-    AlterCapture, CreateCapture, Dates, Mention, Name, Parameter, Rewritten, identifiers, quote_with_schema,
+    AlterCapture, AsStored, CreateCapture, Dates, Mention, Name, Parameter, Rewritten, identifiers, quote_with_schema,
 };
 use provenance::Size;
 use statement::{Call, Scope};
-use tables::{Binding, Entry, Found, Kind, Origin, with_columns};
+use tables::{Binding, BoundColumn, Entry, Found, Kind, Origin, with_columns};
 
 use super::artefacts::subject;
-use super::schedule::{has_its_views, views_read};
+use super::schedule::{has_its_text, has_its_views, views_read};
 use super::{Made, Previous, bind, make, now, prepare};
 use crate::commit::Intent;
 use crate::stored::Capture;
@@ -95,7 +95,7 @@ async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> 
     let has_column = |table: &str, column: &str| {
         origin.tables.iter().any(|pinned| pinned.name == table && pinned.column_ids().any(|it| it.0 == column))
     };
-    let (mut tables, mut narrowed) = (Scope::default(), vec![]);
+    let (mut tables, mut narrowed, mut lost) = (Scope::default(), vec![], None);
     for pinned in &origin.tables {
         let name = &pinned.name;
         let now =
@@ -103,12 +103,30 @@ async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> 
         let now = pinned.named_as_captured(now, &written);
         let captured = Binding::new(name, pinned.id, pinned.column_ids(), text, &mentions, &has_column).columns;
         let used = || captured.iter().filter(|column| column.is_used);
-        if let Some(column) = used().find(|column| now.entry.column_ids().all(|(_, id)| id != column.id)) {
-            return Err(gone(format!("column \"{}\" of \"{name}\"", column.name)));
+        let is_kept = |column: &&BoundColumn| now.entry.column_ids().any(|(_, id)| id == column.id);
+        for column in used().filter(|column| !is_kept(column)) {
+            let error = gone(format!("column \"{}\" of \"{name}\"", column.name));
+            if written.contains(&column.name) {
+                return Err(error);
+            }
+            lost.get_or_insert(error);
         }
         // What takes columns without naming them must not get others.
         if !pinned.column_ids().eq(now.entry.column_ids()) {
-            let item = with_columns(used().map(|column| (&*column.name, &*column.name)), &quote_with_schema(name));
+            let mut item = with_columns(
+                used().filter(is_kept).map(|column| (&*column.name, &*column.name)),
+                &quote_with_schema(name),
+            );
+            if !used().all(|column| is_kept(&column)) {
+                let columns = used().map(|column| (column.name.clone(), None)).collect();
+                item = AsStored {
+                    holder: (Kind::View, name.clone()),
+                    relation: Some(name.clone()),
+                    columns,
+                    renames: Default::default(),
+                }
+                .around(&item);
+            }
             let taking = mentions.iter().filter(|mention| mention.name == *name && mention.columns_taken > 0);
             narrowed.extend(taking.map(|mention| (mention.clone(), mention.replaced_by(item.clone()))));
         }
@@ -116,7 +134,12 @@ async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> 
     }
     check_views_still_fit(call, origin, &tables).await?;
     narrowed.sort_by_key(|(mention, _)| mention.position());
-    Ok((CreateCapture::parse(&Rewritten::new(text, narrowed).text)?, tables))
+    let create = CreateCapture::parse(&Rewritten::new(text, narrowed).text)?;
+    // Only the binder can tell whether the result needs a column that a `*` has taken.
+    match lost.filter(|_| bind(&with_arguments(call, origin), &tables, &create, &now(call)).is_err()) {
+        Some(error) => Err(error),
+        None => Ok((create, tables)),
+    }
 }
 
 /// To convert a column's values, the views over it are made again, and may make up for that. Their old queries would not.
@@ -128,6 +151,7 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
         if tables.stored[&pinned.name].entry.version().is_some_and(|now| now.restructured_in > pinned.number)
             && reads(&origin.over_tables, &pinned.name)? > reads(&origin.definition, &pinned.name)?
             && !has_its_views(&call.transaction, origin).await?
+            && !has_its_text(&call.transaction, origin, &[]).await
         {
             let message = format!(
                 "\"{}\" has been restructured under other views, which only REFRESH CAPTURE may follow",

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use exact::{Code, Error, Interval, Result};
-use language::{CreateCapture, Name, identifiers};
+use language::{CreateCapture, Mention, Name, identifiers};
 use statement::{Call, Scope};
-use tables::{Body, Entry, Found, Origin, Transaction, Upkeep, ViewsRead};
+use tables::{Body, Entry, Found, Origin, PinnedTable, Transaction, Upkeep, ViewsRead};
 
 use super::refresh::own_capture;
 use crate::commit::amend;
@@ -54,17 +54,25 @@ pub(super) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
     if !recorded.is_empty() && *recorded == views_read(transaction, &origin.definition).await? {
         return Ok(true);
     }
-    // Others do as well if they come to the same text, over the columns of today or over those that are pinned.
-    for pinned in [&[][..], &origin.tables] {
-        if transaction
-            .write_out_views_over(&origin.definition, pinned)
-            .await
-            .is_ok_and(|it| it.text == origin.over_tables)
+    if has_its_text(transaction, origin, &origin.tables).await {
+        return Ok(true);
+    }
+    // A view that is made again in the same words means more, if a `*` in it has taken a new column.
+    let mentions = Mention::all_within(&origin.over_tables)?;
+    for pinned in &origin.tables {
+        if mentions.iter().any(|it| it.name == pinned.name && it.columns_taken > 0)
+            && let Some(now) = transaction.find_by_id(pinned.id, &pinned.name).await?
+            && now.entry.column_ids().any(|(_, id)| pinned.column_ids().all(|old| old.1 != id))
         {
-            return Ok(true);
+            return Ok(false);
         }
     }
-    Ok(false)
+    Ok(has_its_text(transaction, origin, &[]).await)
+}
+
+/// Whether today's views come to the capture's text, if these tables have the columns that they were pinned with.
+pub(super) async fn has_its_text(transaction: &Transaction, origin: &Origin, pinned: &[PinnedTable]) -> bool {
+    transaction.write_out_views_over(&origin.definition, pinned).await.is_ok_and(|it| it.text == origin.over_tables)
 }
 
 /// Records why a capture cannot be refreshed unattended.

@@ -118,8 +118,12 @@ impl Query<'_> {
             hidden.push((key, self.lineage.is_total(key) || (only_ranks && self.is_amount(key))));
         }
         // Among peers, these are the order.
-        if is_folded && met.len() > 1 {
-            hidden.extend(window.tie_breakers.iter().map(|key| key.column).filter(is_telling).map(|key| (key, true)));
+        if is_folded {
+            let leads = |key: Column| window.order.is_empty() && window.tie_breakers[0].column == key;
+            let telling = window.tie_breakers.iter().map(|key| key.column).filter(is_telling);
+            hidden.extend(
+                telling.filter(|key| leads(*key) || met.len() > 1).map(|key| (key, !leads(key) || self.is_amount(key))),
+            );
         }
     }
 
@@ -140,7 +144,11 @@ impl Query<'_> {
                 }
             }
             has_picked |= !steering(operator).is_disjoint(&reached);
-            met.extend(steering(operator));
+            met.extend(match operator {
+                // A `DISTINCT` steers only its own aggregate.
+                Plan::Aggregate { keys, .. } => keys.iter().copied().collect(),
+                _ => steering(operator),
+            });
             // A grouping set without rows gets its one group so.
             if let Plan::Union { inputs, columns } = operator
                 && let [own, fixed @ Plan::Values { .. }] = &inputs[..]

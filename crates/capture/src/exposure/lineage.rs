@@ -19,6 +19,8 @@ pub(super) struct Lineage<'a> {
     /// Those that may have a value of one row, and not only sums and counts.
     of_one_row: Columns,
     measures: Columns,
+    /// The aggregates and windows, by their first columns.
+    pub summaries: Columns,
 }
 
 impl<'a> Lineage<'a> {
@@ -79,6 +81,7 @@ impl<'a> Lineage<'a> {
     }
 
     fn move_to(&mut self, row: Column, column: Column) {
+        self.summaries.insert(row);
         self.origins.insert(column, self.of([column]).into_iter().map(|origin| (origin, row)).collect());
     }
 

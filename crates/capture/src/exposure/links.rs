@@ -52,6 +52,13 @@ struct Search<'q, 'a> {
 
 impl<'a> Search<'_, 'a> {
     fn take_in(&mut self, operator: &Plan) {
+        if let Plan::Series { .. } = operator {
+            operator
+                .exprs()
+                .into_iter()
+                .tuple_combinations()
+                .for_each(|(a, b)| self.combined(&Function::Subtract, [a, b]));
+        }
         let keys = match operator {
             Plan::Aggregate { keys, .. } => &keys[..],
             Plan::Window { window, .. } => &window.partition,
@@ -81,7 +88,9 @@ impl<'a> Search<'_, 'a> {
                     self.tested(function, [*one, *other], is_condition);
                 }
             }
-            _ if decides => args.iter().tuple_combinations().for_each(|(a, b)| self.combined(function, [a, b])),
+            _ if decides || *function == NullIf => {
+                args.iter().tuple_combinations().for_each(|(a, b)| self.combined(function, [a, b]))
+            }
             _ => {}
         }
     }
@@ -97,11 +106,17 @@ impl<'a> Search<'_, 'a> {
             rows.extend(earlier.into_iter().flatten());
             self.joined.push(rows);
         }
+        let rows = |own: &TableColumn| columns.map(|it| lineage.rows_of(*own, Columns::from_iter([it])));
         // `Same` pairs a subquery's outer rows with themselves.
-        for (a, b) in ours.iter().cartesian_product(&theirs).filter(|(a, b)| a != b || *function != Function::Same) {
+        let is_pairing = |own| {
+            *function == Function::Same && rows(own).iter().map(|it| it.is_disjoint(&lineage.summaries)).all_equal()
+        };
+        for (a, b) in ours.iter().cartesian_product(&theirs).filter(|(a, b)| a != b || !is_pairing(*a)) {
             if is_equality || is_condition || a.0 != b.0 {
                 self.link([*a, *b], is_equality, |_| false);
-            } else if scans[0] != scans[1] {
+            } else if scans[0] != scans[1]
+                || (a == b && rows(a).iter().any(|it| it.len() > 1) && !rows(a).iter().all_equal())
+            {
                 let is_summary = !scans[0].is_disjoint(&scans[1]) || columns.iter().any(|it| lineage.is_total(*it));
                 self.link([*a, *b], false, |own| is_summary && uses.stored_amounts.contains(own));
             }

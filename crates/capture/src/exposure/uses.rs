@@ -30,6 +30,12 @@ impl<'a> Uses<'a> {
                 uses.stored_amounts.extend(among(&uses.amounts));
                 uses.stored_parts.extend(among(&reaching));
             }
+            // A group's computed key is shown, and may be as coarse as `id / 1000`.
+            if let Plan::Aggregate { keys, .. } = operator {
+                keys.iter()
+                    .filter(|key| lineage.definitions.contains_key(key))
+                    .for_each(|key| _ = uses.amounts.remove(key));
+            }
             // An order without a limit changes no row.
             if !matches!(operator, Plan::Sort { .. }) {
                 uses.deciding.extend(steering(operator));

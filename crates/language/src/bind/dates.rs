@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use exact::{Code, DateOrder, Error, Expr, Result, Type};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 
+use super::Binder;
 use super::call::type_of_cast_named;
 use super::membership::array_members;
 use super::types::declared;
@@ -36,6 +37,9 @@ fn refusal_of_cast() -> Error {
 }
 
 impl Dates {
+    /// As a subquery's alias, it says that the subquery is a view's.
+    pub const STORED: &str = "stored SQL";
+
     /// Whether a statement has failed for what it would mean with the day first.
     pub fn is_refusal(error: &Error) -> bool {
         error.code == Code::UNSUPPORTED && error.message.contains(UNDER_DMY)
@@ -72,15 +76,38 @@ impl Dates {
     }
 
     pub(super) fn cast(self, value: Expr, ty: Type, is_input: impl Fn(&str) -> bool) -> Result<Expr> {
+        let is_ambiguous_input = |part: &Expr| matches!(part, Expr::Literal(exact::Value::Text(text), _) if is_input(text) && Dates::check_unambiguous(text, ty).is_err());
         match &value {
             _ if self == Dates::MonthFirst || value.ty() != Type::Text || !is_dated(ty) => value.cast(ty),
             Expr::Literal(text, _) => {
                 let Some(text) = text.to_text(Type::Text) else { return Ok(Expr::null(ty)) };
                 if self == Dates::AsStored && is_input(&text) { Dates::Unambiguous } else { self }.quoted(&text, ty)
             }
-            _ if self == Dates::AsStored => value.cast(ty),
+            _ if self == Dates::AsStored && !value.contains(&is_ambiguous_input) => value.cast(ty),
             _ => Err(refusal_of_cast()),
         }
+    }
+}
+
+impl Binder<'_> {
+    /// The calls and questions in `FROM` that it has bound outside stored SQL, if dates have to be unambiguous.
+    pub fn own_calls(&self) -> std::collections::BTreeSet<String> {
+        self.own_calls.lock().expect("nothing panics with it").clone()
+    }
+
+    pub(super) fn note_call(&self, name: &str) {
+        if self.typing.dates == Dates::Unambiguous {
+            self.own_calls.lock().expect("nothing panics with it").insert(name.to_owned());
+        }
+    }
+
+    /// Binds a part of the statement, which may be stored SQL.
+    pub(super) fn with_dates_of<T>(&mut self, is_stored: bool, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let around = self.typing.dates;
+        self.typing.dates = if is_stored { around.in_stored_text() } else { around };
+        let bound = bind(self);
+        self.typing.dates = around;
+        bound
     }
 }
 

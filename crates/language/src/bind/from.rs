@@ -140,7 +140,9 @@ impl Binder<'_> {
                 (plan, Some(name), columns, alias)
             }
             TableFactor::Table { name: function, alias, .. } if let Some(name) = answer_name(source) => {
-                let (plan, columns) = self.scan(&name?)?;
+                let name = name?;
+                self.note_call(&name.text);
+                let (plan, columns) = self.scan(&name)?;
                 (plan, function.0.last().and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
             TableFactor::Derived { subquery, alias, .. } if let Some((stored, item)) = AsStored::of(subquery) => {
@@ -151,7 +153,8 @@ impl Binder<'_> {
                 (plan, name.and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
-                let bind = |binder: &mut Self| binder.rows(subquery, Consumer::Query);
+                let is_stored = alias.as_ref().is_some_and(|alias| alias.name.value == super::Dates::STORED);
+                let bind = |binder: &mut Self| binder.with_dates_of(is_stored, |it| it.rows(subquery, Consumer::Query));
                 let rows = if *lateral { self.without_marks(bind)? } else { self.without_lateral(bind)? };
                 let columns = rows.columns();
                 self.subquery_outputs.extend(rows.outputs.iter().map(|output| output.column));

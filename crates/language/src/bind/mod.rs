@@ -60,6 +60,7 @@ mod window;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
 
 use algebra::{Plan, SortKey, Source};
 use exact::{Code, Columns, Error, Expr, Result, Type, Value};
@@ -166,6 +167,8 @@ pub struct Binder<'a> {
     is_rehearsal: bool,
     lost: shown::Lost,
     recipient: Recipient,
+    /// The calls and questions in `FROM` that it has met under [`Dates::Unambiguous`].
+    own_calls: Arc<Mutex<BTreeSet<String>>>,
 }
 
 /// What counts against [`crate::limits`].
@@ -201,6 +204,7 @@ impl<'a> Binder<'a> {
             is_rehearsal: false,
             lost: shown::Lost::default(),
             recipient: Recipient::Statement,
+            own_calls: Arc::default(),
         }
     }
 
@@ -208,6 +212,11 @@ impl<'a> Binder<'a> {
     pub fn at_time(mut self, now: i64) -> Binder<'a> {
         self.typing.now = Some(now);
         self
+    }
+
+    /// From now on it computes nothing, so no constant can fail. Its plans are not to be run.
+    pub fn only_describe(&mut self) {
+        self.typing.describing = true;
     }
 
     /// A binder that reads dates so.
@@ -239,6 +248,7 @@ impl<'a> Binder<'a> {
     pub fn another(&self) -> Binder<'a> {
         let mut another = Binder::new(self.relations, self.typing.arguments);
         another.typing.now = self.typing.now;
+        another.own_calls = self.own_calls.clone();
         another.with_dates(self.typing.dates)
     }
 
@@ -266,15 +276,10 @@ impl<'a> Binder<'a> {
 
     /// Binds a part of a scenario's statement, with the inputs and the dates as that reads them.
     fn at_point_of<T>(&mut self, step: &crate::Step, bind: impl FnOnce(&mut Self) -> T) -> T {
-        let dates = self.typing.dates;
-        if step.is_from_named_scenario() {
-            self.typing.dates = dates.in_stored_text();
-        }
         let around = (!step.inputs.is_empty()).then(|| std::mem::take(&mut self.typing.point));
         around.iter().for_each(|around| self.move_to(step.point(around)));
-        let bound = bind(self);
+        let bound = self.with_dates_of(step.is_from_named_scenario(), bind);
         around.into_iter().for_each(|around| self.typing.point = around);
-        self.typing.dates = dates;
         bound
     }
 

@@ -123,7 +123,7 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
         "SELECT to_date('01/04/2026' AT TIME ZONE ('UTC') || '', 'YYYY-MM-DD') FROM old",
         "SELECT * FROM old, what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$)",
         "SELECT * FROM old, sources('c', 't', $$max = '01/04/2026'$$)",
-        "SELECT * FROM old, (SWEEP $d IN (date '01/04/2026') SELECT count FROM n) q",
+        "SELECT * FROM old, (SWEEP $d IN (date '01/04/2026') SELECT $d + 1 FROM n) q",
         "WHAT IF (SCENARIO s) SWEEP $d IN ('2026-01-01', '01/04/2026') SELECT count FROM n",
         "SWEEP $d IN ('2026-01-01', '01/04/2026') SELECT count(*) FROM old, n WHERE fixed = $d",
         "SWEEP $d IN (VALUES ('01/04/2026')) SELECT count(*) FROM old, n WHERE fixed = $d::date",
@@ -140,6 +140,29 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
     ] {
         let outcome = node.run(sql);
         assert!(outcome.contains("0A000") && outcome.contains("DateStyle DMY"), "{sql}: {outcome}");
+    }
+}
+
+#[test]
+fn with_the_day_first_a_scenario_is_checked_over_the_captures_behind_a_view() {
+    let mut node = Loading::start("day date");
+    node.run(
+        "INSERT INTO t VALUES ('2026-01-04'); CREATE VIEW late AS SELECT day::text::date FROM t WHERE day IS NOT NULL",
+    );
+    node.run("CREATE CAPTURE c AS SELECT count(day) * $k AS n FROM t ALLOW (ALL; SET $k integer DEFAULT 1)");
+    node.run("CREATE VIEW v AS SELECT date '01/04/2026', n FROM c");
+    node.run("CREATE VIEW q AS SELECT * FROM (WHAT IF () TABLE v) q; SET DateStyle = DMY");
+    let pinned = "CREATE CAPTURE d AS TABLE late ALLOW (WHY NOT EXCEPT (day IS NOT NULL)); TABLE d";
+    assert_eq!(node.run(pinned), "2026-01-04");
+    for change in ["DROP VIEW late; ALTER TABLE t ALTER day TYPE text", "DROP TABLE t"] {
+        node.client.execute(change).unwrap();
+        for view in ["v", "q"] {
+            assert_eq!(node.run(&format!("WHAT IF (SET $k = 2) SELECT n FROM {view}")), "2");
+            assert_eq!(node.run(&format!("SWEEP $k IN (3) SELECT n FROM {view}")), "3|3");
+            let without = |day| format!("WHAT IF (DELETE FROM t WHERE day = '{day}') SELECT n FROM {view}");
+            assert_eq!(node.run(&without("2026-01-04")), "0");
+            assert_says(node.run(&without("01/04/2026")), &["0A000", "DateStyle DMY"]);
+        }
     }
 }
 

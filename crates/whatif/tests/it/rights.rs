@@ -596,6 +596,7 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
     let weighted = |weight: &str| format!("SELECT sum(x), count(id) FROM (SELECT id, fee * {weight} AS x FROM t) w");
     let ranked = |order: &str| format!("(SELECT *, rank() OVER (ORDER BY {order}) AS r FROM t) w");
     let tested = |value: &str| format!("(SELECT *, {value} AS x FROM t) w WHERE x < 1");
+    let least = "(SELECT *, min(id) OVER () AS m FROM t) w";
     let first = "(SELECT id, region, minutes FROM t ORDER BY id LIMIT 1) w";
     let mut faults = vec![];
     // Which are refused of an insertion, a new id and a scaled fee.
@@ -631,6 +632,13 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
         ("SELECT sum(fee) FILTER (WHERE id >= m) FROM (SELECT *, max(id) OVER () AS m FROM t) w".into(), "insert id"),
         ("SELECT sum(CASE WHEN id > (SELECT avg(id) FROM t) THEN fee END) FROM t".into(), "insert id"),
         ("SELECT sum(CASE WHEN fee > (SELECT avg(fee) FROM t) THEN fee END) FROM t".into(), "insert"),
+        ("SELECT sum(fee), mode() WITHIN GROUP (ORDER BY fee), count(DISTINCT id) FROM t".into(), "insert id"),
+        ("SELECT sum(fee) FROM t WHERE id IS NOT DISTINCT FROM (SELECT min(id) FROM t)".into(), "insert id"),
+        (format!("SELECT region, count(nullif(id, m)) FROM {least} GROUP BY 1"), "insert id"),
+        (format!("SELECT sum(fee) FROM {least}, generate_series(id, m)"), "insert id"),
+        (format!("SELECT sum(fee) FILTER (WHERE k <= m) FROM (SELECT *, coalesce(id, m) AS k FROM {least}) x"), "insert id"),
+        ("SELECT sum(fee) FROM (SELECT fee, row_number() OVER () AS n FROM (TABLE t ORDER BY id) s) w WHERE n = 1".into(), "insert id"),
+        (format!("SELECT id / 1000, sum(fee) FILTER (WHERE r = 1) FROM {} GROUP BY 1", ranked("id")), "insert id"),
         (format!("SELECT region, min(r) FROM {} GROUP BY 1", ranked("id")), "insert id"),
         (format!("SELECT r FROM {} ORDER BY minutes", ranked("id")), "insert id"),
         (format!("SELECT sum(r * s) FROM (SELECT r, rank() OVER (ORDER BY d) AS s FROM {}) x", ranked("id")), "insert id"),
