@@ -175,6 +175,7 @@ A tester (a model) who wrote none of them found the first six stricter. Another 
 | `it/fuzz.rs` | Ways are excused by name, and a fixed seed must take "Bracketed" and "the day of". None of 1,290 cases took "the hour of". "Did without" depends on a race. |
 | `bugs/open/faults/writes_crawl_beside_a_mild_loss.py` | It loses 9% and not 6%, and shows below 85% of the control's commits and not below half. |
 | `formats/unrecorded-calls.slt`, `formats/other-columns.slt` | Five views and a scenario that had to get `55000` must give what 0.4 and 0.2.3 answer from the same folders. |
+| `rights::a_key_is_chosen_under_all_only_where_that_is_proved_harmless` | Only new cases differ from their first drafts. Three expected that a fee may be scaled where it breaks the ties of a `LIMIT` and is not summed. The rule cannot tell that fee from an id, so one now expects the refusal, and two leave the fee out. That is weaker than the drafts. No older case has changed. |
 | `it/backups.rs`, `session`'s `overlaps.rs` | Eight messages that write and then back up or restore have a `COMMIT` between the two, [which they now need](bugs/failed_backup_or_restore_commits_the_rest_of_its_message.md). No assertion has changed. |
 | `pace::reads_from_the_kernels_cache_keep_no_disk_busy` | It demanded that cancelled writes count, which was [a bug](bugs/slow_disk_is_not_noticed_while_a_query_spills.md). It now demands that they do not. No second reader has seen this row or the next. |
 | `crowding::a_query_without_a_timeout_has_a_reply_within_a_minute` | It was expected to fail, and must now pass, with ten answers at least. The case of sixteen queries is expected to fail in its place. |

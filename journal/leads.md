@@ -4,6 +4,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
+- Under `SET ROLE ann`, a session can still change the password of the user who signed in. PostgreSQL goes by the current role.
 - `SameRuns` (`load/src/compact.rs`) may find a run at another place, where one write has made identical segments.
 - `Relation::select` may be wrong to drop a split key that is NULL.
 
@@ -15,4 +16,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be refused
 
+- `has_table_privilege('public', …)`, with `42704`.
+- The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
 - A sort under a `LIMIT` of up to 100,000 keeps its rows in a heap, which cannot spill. 90,000 rows of 200 bytes got `53200` in a test's node of 48 MiB.
