@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1047 are mended, and 47 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1048 are mended, and 47 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -954,6 +954,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1047 are mended
 | [An everyday capture of an earlier version could not be read once its tables were dropped](everyday_older_capture_is_lost_with_its_tables.md) | From its terms, such a capture [can miss an overflow](older_capture_skips_an_overflow.md), as it did in the version that made it. |
 | [An `EXISTS` got `53200` on 512 MiB, and was answered on 400 and on 700](exists_is_refused_where_a_smaller_node_spills.md) |  |
 | [A scenario with `EXISTS (SELECT * …)` was refused after a reload](exists_star_is_refused_after_a_reload.md) | It goes by a whole statement, so a `*` over another table in it counts too, as do `NATURAL` and `DISTINCT *`. |
+| [A `RESTORE` that failed left time zones refused](failed_restore_leaves_time_zones_refused.md) |  |
 | [After two names were swapped, a declared statement that failed was called undeclared](failing_statement_after_a_swap_is_refused.md) |  |
 | [The fence that is put off never went up under a scenario, in a change, or in `sources()`](fence_that_is_put_off_never_goes_up_in_a_scenario_or_a_change.md) |  |
 | [A flag from an outer join had a new table refused](flag_of_an_outer_join_refuses_a_new_table.md) |  |

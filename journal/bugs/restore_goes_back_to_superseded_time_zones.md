@@ -8,7 +8,7 @@ Found by: a tester (a model) of the operator's tools
 
 **Cause.** A backup did not have the edition that its cluster had noted.
 
-**Fix.** It has. Before its commit a restore notes that edition if it is the later one, and tells the nodes, which then refuse the zones that have changed. A backup of version 0.4 has no edition to go by.
+**Fix.** It has. A restore's commit notes that edition if it is the later one. Each statement looks at what is noted, so the nodes at once refuse the zones that have changed. A backup of version 0.4 has no edition to go by.
 
 **Test.** `bugs/mended/restore_goes_back_to_superseded_time_zones.py`.
 

@@ -651,8 +651,11 @@ impl Cluster {
 
     /// The same as this node last saw it, which may be out of date. No I/O.
     pub fn known_value(&self, key: &str) -> Option<Bytes> {
-        let state = self.node.catalog.view().state;
-        state.bindings.get(&format!("{}{key}", record::VALUES)).map(|binding| binding.value.clone())
+        self.node
+            .catalog
+            .bindings_as_heard()
+            .get(&format!("{}{key}", record::VALUES))
+            .map(|binding| binding.value.clone())
     }
 
     /// The values whose keys start with a prefix, under their full keys.

@@ -391,7 +391,6 @@ async fn carry_out(
         Command::ShowBackups(path) => backup::list(call, loader, path).boxed().await.map(Outcome::Rows),
         Command::Restore { path, number } => {
             let restore = backup::Restore::stage(call, loader, path, *number, migrate::restored).boxed().await?;
-            crate::time_zones::adopt_restored(call, restore.time_zones()).boxed().await?;
             purge::take_over_restored(call, restore.purges(), &restore.captures).boxed().await?;
             restore.commit(call).boxed().await?;
             migrate::finish_restored(resolver.cluster, committed_columns).boxed().await;

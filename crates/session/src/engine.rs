@@ -103,7 +103,6 @@ impl Engine {
         dataflow.serve(requests, capture::prepare);
         capture::levels::serve(&dataflow);
         let engine = Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() };
-        time_zones::serve(engine.cluster());
         tokio::spawn(time_zones::keep_agreeing(engine.cluster().clone()));
         Ok(engine)
     }

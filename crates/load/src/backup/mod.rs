@@ -20,7 +20,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cluster::{Change, Cluster, Link, List, Move, Names, Staged, Tree, Write, WriteId};
-use exact::{Error, Result, Type, Value};
+use exact::{Error, Result, Type, Value, ZoneEdition};
 use language::Field;
 use statement::{Call, Rows};
 use tables::{Entry, Found, Kind, Listing, Note, Purge, UNFINISHED_RESTORE, decode, encode, from_cluster, spoken_name};
@@ -92,6 +92,15 @@ pub async fn back_up(call: &Call, loader: &Loader, path: &str) -> Result<Rows> {
     Ok(Rows { tag: Some("BACKUP"), ..Rows::of_values(made_fields(), &[row.into()]) })
 }
 
+/// That of a value of [`TIME_ZONES`]. Later editions sort later.
+fn edition_version(value: Option<&Bytes>) -> Result<String> {
+    value.map_or(Ok(String::new()), |value| Ok(decode::<ZoneEdition>(value)?.version))
+}
+
+fn time_zones_of(names: &Names) -> Option<&Bytes> {
+    names.values().find_map(|(key, value)| (key == TIME_ZONES).then_some(value))
+}
+
 fn now_in_microseconds() -> i64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }
@@ -155,7 +164,7 @@ async fn save(call: &Call, loader: &Loader, archive: &Archive, path: &str, mark:
             bytes,
             names,
             values,
-            time_zones: snapshot.values().find_map(|(key, value)| (key == TIME_ZONES).then(|| value.clone())),
+            time_zones: time_zones_of(&snapshot).cloned(),
             purges: notes
                 .iter()
                 .filter_map(|note| decode::<Note>(note).ok())
@@ -246,16 +255,17 @@ impl Restore {
         &self.backup.purges
     }
 
-    /// What the backup's cluster had under [`TIME_ZONES`].
-    pub fn time_zones(&self) -> Option<&Bytes> {
-        self.backup.time_zones.as_ref()
-    }
-
     /// Gives the cluster all that the backup holds.
     pub async fn commit(self, call: &Call) -> Result<()> {
         let (Restore { number, backup, write, staged, changes, .. }, cluster) = (self, &call.dataflow.cluster);
         changes.keys().filter(|name| !tables::is_pin(name)).for_each(|name| call.transaction.note_named(name));
-        publish::publish(call, write, staged, changes, &backup.values).await?;
+        publish::publish(call, write, staged, changes, &backup.values, backup.time_zones.as_ref()).await?;
+        let version = edition_version(backup.time_zones.as_ref())?;
+        if *version > *ZoneEdition::our_version() {
+            call.notice(format!(
+                "the backup goes by the time zones of {version}, so those that have changed are refused until --time-zones has them"
+            ));
+        }
         let taken_at = Value::Timestamp(backup.taken_at).to_text(Type::Timestamp).unwrap_or_default();
         call.notice(format!("restored backup {number}, of {taken_at} UTC"));
         if backup.shard_count != cluster.shard_count() {

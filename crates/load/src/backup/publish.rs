@@ -20,7 +20,7 @@ use language::Table;
 use statement::Call;
 use tables::{Body, CONFLICT, Entry, Kind, UNFINISHED_RESTORE, encode, from_cluster, spoken_name, to_cluster};
 
-use super::OWN_VALUES;
+use super::{OWN_VALUES, TIME_ZONES, edition_version, time_zones_of};
 
 /// Every cluster has this schema, so an entry for it may be replaced.
 const PUBLIC: &str = "public.";
@@ -49,13 +49,18 @@ pub(super) async fn publish(
     staged: Vec<Staged>,
     mut changes: BTreeMap<String, Change>,
     values: &Values,
+    time_zones: Option<&Bytes>,
 ) -> Result<()> {
     changes.entry(PUBLIC.into()).or_insert(Change::Remove);
     let stamp = Values::from([(Names::LAST_RESTORE.to_owned(), encode(&write.id()))]);
     let values = &Values::from_iter(values.clone().into_iter().chain(stamp.clone()));
     let first = |changes: &BTreeMap<String, Change>, set: &Values, now: &Names| {
         check_empty(now, values)?;
-        Ok(Decision { changes: changes.clone(), values: set.clone(), keeps_all: true, ..Decision::default() })
+        let mut set = set.clone();
+        if edition_version(time_zones)? > edition_version(time_zones_of(now))? {
+            set.extend(time_zones.map(|edition| (TIME_ZONES.to_owned(), edition.clone())));
+        }
+        Ok(Decision { changes: changes.clone(), values: set, keeps_all: true, ..Decision::default() })
     };
     let names = changes.keys().map(|name| (name, None));
     let all = names.chain(values.iter().map(|(key, value)| (key, Some(value))));
