@@ -18,4 +18,5 @@ It is a rewrite of stages, after the planner has chosen what to shuffle. So both
 
 Seventeen statements over 100,000 rows a side (months, casts, two computed sides, three tables, groups, captures, scenarios, a refresh and a `MERGE`) each took under a second on a build with little optimisation.
 
-What is left: a coarse key with many values, of which one has most rows, is not seen to make many pairs.
+At first it went by the estimate of the pairs alone. A tester (a model) then showed three joins that were still quadratic: on one common value, on keys that follow from each other, and on a computed key of few values.
+So it is now also done whenever each side is expected to have 2,000 rows. What is left is a side that is wrongly thought smaller.

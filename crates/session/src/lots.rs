@@ -6,7 +6,7 @@
 use capture::ask;
 use dataflow::Batches;
 use edits::Divisible;
-use exact::{Result, Vector};
+use exact::{Code, Error, Result, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
 use load::Loader;
 use statement::Call;
@@ -27,13 +27,18 @@ pub(crate) async fn change_in_lots(
     mut rows: Batches,
 ) -> Result<(u64, u64)> {
     let transit = &call.dataflow.node.transit;
-    let (mut held, mut bytes, mut room_bytes) = (transit.hold(), 0, transit.limit_bytes());
-    while let Some(batch) = rows.try_next().await? {
-        bytes += ask::bytes_as_values(&batch);
-        room_bytes = room_bytes.saturating_sub(batch.size_bytes());
-        held.push(batch)?;
+    // They are counted only once their source has let go of its own copy.
+    let (mut batches, mut room_bytes) = (vec![], Some(transit.limit_bytes()));
+    while let Some(left) = room_bytes
+        && let Some(batch) = rows.try_next().await?
+    {
+        room_bytes = left.checked_sub(batch.size_bytes());
+        batches.push(batch);
     }
     drop(rows);
+    let room_bytes = room_bytes.ok_or_else(|| too_large(transit.limit_bytes()))?;
+    let (mut held, bytes) = (transit.hold(), batches.iter().map(ask::bytes_as_values).sum::<usize>());
+    batches.into_iter().try_for_each(|batch| held.push(batch))?;
     let lots = (bytes * LOT_ONE_IN).div_ceil(room_bytes.max(1)).min(LOTS_MAX) as u32;
     let (mut pairs, mut changed, mut withheld, key_width) = (0, 0, NewFiles::default(), change.key_width);
     for lot in 0..lots {
@@ -53,6 +58,11 @@ pub(crate) async fn change_in_lots(
 /// The version that the statement has made so far of a table that it changes.
 pub(crate) async fn latest(call: &Call, table: &str) -> Result<std::sync::Arc<tables::Entry>> {
     Ok(call.transaction.find(table).await?.expect("it was there").entry)
+}
+
+fn too_large(limit_bytes: usize) -> Error {
+    let message = format!("out of memory: the statement's keys and new values pass {} MiB", limit_bytes >> 20);
+    Error::new(Code::OUT_OF_MEMORY, message).with_hint("Nothing was changed. Change a part of the rows at a time.")
 }
 
 fn part(batch: &Batch, key_width: usize, lot: u32, lots: u32) -> Batch {

@@ -20,6 +20,8 @@ use crate::{Statistics, Thresholds, join_keys};
 /// Fewer pairs are tested sooner than their rows are put into lanes.
 const PAIRS_A_ROW_MIN: u64 = 64;
 const PAIRS_MIN: u64 = 1_000_000;
+/// With so many rows on each side, one common value can make too many pairs, and no estimate would show it.
+const SIDE_ROWS_MIN: u64 = 2_000;
 /// An equality that has more parts once its columns are written out is left to its filter.
 const EQUALITY_PARTS_MAX: usize = 200;
 
@@ -115,8 +117,8 @@ impl Hashing<'_> {
         let (keys, _) = join_keys(on, &left.columns());
         let keys = Vec::from_iter(keys.iter().map(|key| (&key.left, &key.right)));
         let [ours, theirs] = [left, right].map(|side| Estimate::of(side, self.sources));
-        let [a_row, in_all] = [PAIRS_A_ROW_MIN, PAIRS_MIN].map(|least| self.thresholds.shrink(least) as f64);
-        ours.matches(&theirs, &keys) >= in_all.max(a_row * ours.rows.max(theirs.rows))
+        let [a_row, in_all, a_side] = [PAIRS_A_ROW_MIN, PAIRS_MIN, SIDE_ROWS_MIN].map(|least| self.thresholds.shrink(least) as f64);
+        ours.rows.min(theirs.rows) >= a_side || ours.matches(&theirs, &keys) >= in_all.max(a_row * ours.rows.max(theirs.rows))
     }
 
     /// Gives the columns to join on.

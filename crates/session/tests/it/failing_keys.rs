@@ -4,7 +4,8 @@ use crate::node::Node;
 
 #[tokio::test]
 async fn a_key_that_can_fail_is_hashed_on_and_fails_only_for_a_row_with_a_partner() {
-    const JOINS: [(&str, &str); 6] = [
+    const JOINS: [(&str, &str); 7] = [
+        ("a JOIN b ON a.region = b.region AND least(a.n, 0) = least(b.n, 0) AND a.code::int = b.n", "3000"),
         ("a JOIN b ON a.region = b.region AND a.code::int + 3 = b.n", "2997"),
         ("a JOIN b ON a.region = b.region AND a.n = b.code::int", "3000"),
         ("a, b WHERE a.region = b.region AND b.code::numeric = a.code::int AND a.n + 1 = b.n + 1", "3000"),

@@ -84,6 +84,15 @@ async fn a_change_whose_lookups_do_not_fit_goes_in_lots_and_meets_no_row_twice()
     assert_eq!(client.run("DELETE FROM a USING b WHERE a.n = b.n AND a.k >= b.k").await, "DELETE 59997");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_new_values_of_a_change_may_take_over_half_of_the_memory_for_results() {
+    let node = Node::start_with(|options| options.memory_bytes = LITTLE_MEMORY_BYTES).await;
+    let mut client = node.client();
+    client.numbers("a", "BY (n)", 8000, |n| n).await;
+    client.run("ALTER TABLE a ADD note text").await;
+    assert_eq!(client.run("UPDATE a SET note = repeat(md5(b.k::text), 28) FROM a b WHERE a.n = b.n").await, "UPDATE 8000");
+}
+
 #[tokio::test]
 async fn a_long_text_can_be_used_twice_and_handed_on() {
     let node = Node::start().await;
