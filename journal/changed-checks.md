@@ -178,7 +178,7 @@ A tester (a model) who wrote none of them found the first six stricter. Another 
 | `rights::a_key_is_chosen_under_all_only_where_that_is_proved_harmless` | Only new cases differ from their first drafts. Three expected that a fee may be scaled where it breaks the ties of a `LIMIT` and is not summed. The rule cannot tell that fee from an id, so one now expects the refusal, and two leave the fee out. That is weaker than the drafts. No older case has changed. |
 | `it/backups.rs`, `session`'s `overlaps.rs` | Eight messages that write and then back up or restore have a `COMMIT` between the two, [which they now need](bugs/failed_backup_or_restore_commits_the_rest_of_its_message.md). No assertion has changed. |
 | `pace::reads_from_the_kernels_cache_keep_no_disk_busy` | It demanded that cancelled writes count, which was [a bug](bugs/slow_disk_is_not_noticed_while_a_query_spills.md). It now demands that they do not. No second reader has seen this row or the next. |
-| `crowding::a_query_without_a_timeout_has_a_reply_within_a_minute` | It was expected to fail, and must now pass, with ten answers at least. The case of sixteen queries is expected to fail in its place. |
+| `crowding::a_query_without_a_timeout_has_a_reply_within_a_minute` | It was expected to fail, and must now pass, with ten answers at least, which is all that 50 s allow. Each other query must get `53000`, and none before then. The case of sixteen queries is expected to fail in its place. |
 | `bugs/timed/shuffled_long_rows_do_not_spill.py` | Its statements have 240 s and not 25, since they now run to their end. It demands their answers, where a timeout used to pass. |
 
 `promises/planted/run` was stopped after ten of its eighteen bugs, on a busy machine and a build with little optimisation. Each drew its complaint: `skipped-sync`, `two-copies`,

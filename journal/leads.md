@@ -10,6 +10,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could hang or starve
 
+- A cursor over long computed texts once took a node of 512 MiB to 656. With texts of 30 kB to 1 MB, four trials peaked at 267 to 478 MiB, within 15 of the same before [such texts came in pieces](bugs/long_text_that_is_written_twice_is_refused.md).
 - A client closed `/api/copy` with 200 kB of its body unread, and the statement before the `COPY` ran on for over 5 s. TCP may hold the close back behind those bytes.
 - In records under faults, a timeout came 5.9 s late on a very busy machine (910902), and two `WI002` came before `unreachable_timeout` (910901).
 - Writes stalled for 31 and 45 s when a loss of packets moved to another zone.
@@ -18,4 +19,5 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 - `has_table_privilege('public', …)`, with `42704`.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
+- Two large `LIMIT`s in a `UNION ALL` got `53200` at times, on 256 MiB.
 - A sort under a `LIMIT` of up to 100,000 keeps its rows in a heap, which cannot spill. 90,000 rows of 200 bytes got `53200` in a test's node of 48 MiB.

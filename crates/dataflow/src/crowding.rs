@@ -209,10 +209,12 @@ mod tests {
             Ok(())
         };
         let began = Instant::now();
-        let outcomes =
-            join_all((0..queries).map(|_| in_turn(&line, Some(Duration::from_secs(1)), || false, attempt))).await;
-        assert!(outcomes.iter().flatten().count() >= 10);
-        assert!(outcomes.into_iter().filter_map(Result::err).all(|error| error.code == Code::OVERLOADED));
+        let ask = async |_| {
+            let outcome = in_turn(&line, Some(Duration::from_secs(1)), || false, attempt).await;
+            outcome.map_err(|error| assert!(error.code == Code::OVERLOADED && began.elapsed() >= IN_LINE_MAX))
+        };
+        // As many as can end before any is refused.
+        assert!(join_all((0..queries).map(ask)).await.iter().flatten().count() >= 10);
         assert!(began.elapsed() < Duration::from_secs(60), "the last reply came after {:?}", began.elapsed());
     }
 

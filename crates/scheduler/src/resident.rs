@@ -154,6 +154,10 @@ mod tests {
         let before_bytes = measure().unwrap().file_bytes;
         release_program();
         assert!(measure().unwrap().file_bytes + CONSTANTS.len() / 2 < before_bytes);
+        // What follows can fail only where the kernel happens to hold the file in large pieces.
+        assert!(
+            std::fs::read_to_string("/proc/self/maps").unwrap().lines().count() > CONSTANTS.len() / STRIP_BYTES / 2
+        );
         assert!(std::hint::black_box(&CONSTANTS).iter().step_by(2 << 20).all(|byte| *byte == 1));
         assert!(
             measure().unwrap().file_bytes + CONSTANTS.len() / 2 < before_bytes,

@@ -117,8 +117,10 @@ impl Hashing<'_> {
         let (keys, _) = join_keys(on, &left.columns());
         let keys = Vec::from_iter(keys.iter().map(|key| (&key.left, &key.right)));
         let [ours, theirs] = [left, right].map(|side| Estimate::of(side, self.sources));
-        let [a_row, in_all, a_side] = [PAIRS_A_ROW_MIN, PAIRS_MIN, SIDE_ROWS_MIN].map(|least| self.thresholds.shrink(least) as f64);
-        ours.rows.min(theirs.rows) >= a_side || ours.matches(&theirs, &keys) >= in_all.max(a_row * ours.rows.max(theirs.rows))
+        let [a_row, in_all, a_side] =
+            [PAIRS_A_ROW_MIN, PAIRS_MIN, SIDE_ROWS_MIN].map(|least| self.thresholds.shrink(least) as f64);
+        ours.rows.min(theirs.rows) >= a_side
+            || ours.matches(&theirs, &keys) >= in_all.max(a_row * ours.rows.max(theirs.rows))
     }
 
     /// Gives the columns to join on.

@@ -90,7 +90,10 @@ async fn the_new_values_of_a_change_may_take_over_half_of_the_memory_for_results
     let mut client = node.client();
     client.numbers("a", "BY (n)", 8000, |n| n).await;
     client.run("ALTER TABLE a ADD note text").await;
-    assert_eq!(client.run("UPDATE a SET note = repeat(md5(b.k::text), 28) FROM a b WHERE a.n = b.n").await, "UPDATE 8000");
+    assert_eq!(
+        client.run("UPDATE a SET note = repeat(md5(b.k::text), 28) FROM a b WHERE a.n = b.n").await,
+        "UPDATE 8000"
+    );
 }
 
 #[tokio::test]

@@ -122,15 +122,16 @@ fn a_level_beside_its_shards_may_lose_any_node() -> Result<()> {
 #[test]
 fn a_level_that_was_needless_beside_a_lost_one_is_made() -> Result<()> {
     let mut star = Star::on(3)?;
-    let rows = "SELECT id, h, h % 2 AS odd, x FROM f";
+    let rows = "SELECT id, id % 24 AS h, id % 2 AS odd, id % 997 AS x FROM f";
     star.client.execute(&format!("CREATE TABLE g DISTRIBUTED BY (id) AS {rows}"))?;
     star.client.execute("SET merge_limit_terms = 0; SET level_cache = wait")?;
     let (query, statement) = ("SELECT sum(x) FROM g", "DELETE FROM g WHERE h < 12");
     star.capture(query, "DELETE FROM g")?;
     star.ask(query, "DELETE FROM g WHERE h + odd < 12")?;
-    star.ask(query, statement)?;
+    assert!(star.ask(query, statement)?.contains("not worth making"));
     star.service.kill(2)?;
-    eventually("it is made", || star.ask(query, statement).is_ok_and(|told| told.contains("A cached level")));
+    let has_its_own = |told: String| told.contains("A cached level") && !told.contains("just this shape");
+    eventually("it is made", || star.ask(query, statement).is_ok_and(has_its_own));
     Ok(())
 }
 
