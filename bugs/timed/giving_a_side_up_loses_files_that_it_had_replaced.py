@@ -45,7 +45,9 @@ with Nodes(n=8, flags=["--memory-mib", "512", "--shards", "64"]) as c:
     voters, rest = [[i for i in range(c.n) if c.votes(i) == votes] for votes in (True, False)]
     given_up, kept = voters[:3] + rest[:1], voters[3:] + rest[1:]
     cut(given_up, kept), time.sleep(3), recover(kept[0])
-    must(kept[0], "CREATE TABLE ours (id int)"), must(given_up[0], "TRUNCATE t"), time.sleep(30)
+    must(kept[0], "CREATE TABLE ours (id int)"), must(given_up[0], "TRUNCATE t")
+    for text in globals().get("AFTERWARDS", []): must(given_up[0], text)
+    time.sleep(30)
     cut([], [])
     end = time.time() + 90
     while not all("different sides" in c.log(i, 1000) for i in (kept[0], given_up[0])):
