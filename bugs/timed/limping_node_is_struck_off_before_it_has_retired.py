@@ -11,7 +11,12 @@ it is off the map, `abandoned_writes` fails its writes.
 Controls: a sound node stays listed until its load has ended and its store is empty; a limping node that is not
 retired finishes the same load.
 """
-from lab import *
+import signal
+import subprocess
+import threading
+import time
+import psycopg
+from lab import WHATIF, Cluster, must, verdict
 
 LOAD_S = 40
 

@@ -12,7 +12,10 @@ import io
 from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa, pyarrow.parquet as pq
 import s3
-from lab import *
+import subprocess
+import threading
+import time
+from lab import WHATIF, Cluster, failed, must, verdict
 
 DRAIN_S = 2
 

@@ -6,7 +6,10 @@ retire` and then `systemctl stop` lose a statement that either alone would have 
 Cause: `Node::serve_until_stopped` in crates/whatif/src/node.rs takes any signal during the drain for the second
 (`again`), also where a retirement began the drain. Control: the same signal to a node that is not retiring.
 """
-from lab import *
+import subprocess
+import time
+import psycopg
+from lab import WHATIF, Cluster, must, verdict
 
 
 def finishes(node, retires):

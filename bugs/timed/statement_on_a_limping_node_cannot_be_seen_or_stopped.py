@@ -8,7 +8,11 @@ Cause: `Cluster::broadcast` in crates/cluster/src/cluster.rs asks only `map.up()
 is `Down`. `survey` and `deliver` in crates/server/src/activity.rs use it, so that node is neither asked nor named
 among the silent ones. Control: the same on that node before it limps.
 """
-from lab import *
+import signal
+import threading
+import time
+import psycopg
+from lab import Cluster, must, verdict
 
 SLOW = 5
 

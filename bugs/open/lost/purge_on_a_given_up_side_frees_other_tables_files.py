@@ -4,7 +4,8 @@ Promise: docs/recovery.md: the command "gives up no more than it says". It admit
 Cause: a purge frees all that is kept for a silent voter, whichever table it is of.
 This runs the script of `giving_a_side_up_loses_files_that_it_had_replaced`, which is its control. Needs nft.
 """
-import pathlib, runpy
+import pathlib
+import runpy
 
 script = pathlib.Path(__file__).resolve().parents[2] / "timed/giving_a_side_up_loses_files_that_it_had_replaced.py"
 runpy.run_path(script, {"AFTERWARDS": ["CREATE TABLE unrelated (n int)", "PURGE TABLE unrelated"]})
