@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1048 are mended, and 49 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1048 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -43,6 +43,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1048 are mended
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
+| [A statement's question does not know a column by its captured name](statements_question_does_not_know_a_columns_former_name.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
@@ -608,7 +609,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1048 are mended
 | [Two idle connections kept every statement over 8 KiB off their node](idle_clients_stop_long_statements.md) | A long statement is parsed again if its `Bind` or `Execute` has not arrived with its `Parse`. |
 | [Eight silent `COPY FROM STDIN` stopped every write on their node](idle_copies_block_all_writes.md) | More than eight loads from slow clients can run at once. They share the same buffers. |
 | [One analyst's half-read results made other users' smaller statements fail for memory](idle_cursors_fail_others_for_memory.md) | A query that is crowded out does its work again, and may repeat its notices. One that can never fit hears so up to a minute later on a busy node. |
-| [An inner join on a coarse key and a computed one takes time by the square of its rows](inner_join_on_a_computed_key_is_quadratic.md) | Such a join has two copies of each row of a side, if the other side's key can fail. |
+| [An inner join on a coarse key and a computed one takes time by the square of its rows](inner_join_on_a_computed_key_is_quadratic.md) | Such a join has two copies of each row of a side, if the other side's key can fail. That is in vain where the plain keys were fine enough. Keys that fail are found a row at a time: with five million such rows, none of which had a partner, a join went from 0.11 s to 1.84 s. |
 | [A stream of inserts keeps a `REFRESH` of several captures from committing](inserts_keep_a_refresh_from_committing.md) | Others' commits to those tables wait for one attempt. |
 | [A window that gave one very long number to every row took the node to many times its memory](large_numeric_in_window_passes_memory_limit.md) |  |
 | [`GROUP BY` on a long text took nodes to many times their memory](long_group_key_passes_memory_limit.md) |  |

@@ -93,9 +93,9 @@ impl AsStored {
         text.chars().zip(1..).filter(|(_, at)| !spans.iter().any(|span| span.contains(at))).map(|it| it.0).collect()
     }
 
-    /// A query in plain SQL, with NULL for the columns that its tables have lost. Absent if it is that already.
-    pub fn spelled_out_in(query: &str) -> Option<String> {
-        let (mut tree, mut speller) = (parse::query_to_print(query).ok()?, Speller { has_changed: false });
+    /// A query in plain SQL, with this `null` for the columns that its tables have lost. Absent if it is that already.
+    pub fn spelled_out_in(query: &str, null: &'static str) -> Option<String> {
+        let (mut tree, mut speller) = (parse::query_to_print(query).ok()?, Speller { null, has_changed: false });
         (tree.visit(&mut speller).is_continue() && speller.has_changed).then(|| tree.to_string())
     }
 
@@ -150,7 +150,8 @@ impl AsStored {
                     (former[at], next) = ((!others.is_empty()).then_some(name), next.max(at + 1));
                 }
             }
-            ((misses, keeps && follows, next), former)
+            let places: usize = (0..now.len()).filter(|at| former[*at].is_some()).sum();
+            ((misses, keeps && follows, places), former)
         });
         let (_, former) = readings.into_iter().min_by_key(|(fit, _)| *fit).expect("there are three");
         let named = now.iter().zip(&former).filter_map(|((name, column), own)| {
@@ -188,6 +189,7 @@ impl AsStored {
 }
 
 struct Speller {
+    null: &'static str,
     has_changed: bool,
 }
 
@@ -203,7 +205,7 @@ impl VisitorMut for Speller {
         for (place, (name, _)) in stored.columns.iter().enumerate() {
             if !matches!(select.projection.get(place), Some(ExprWithAlias { alias, .. }) if alias.value == *name || alias.value == quote(name))
             {
-                let (expr, alias) = (ast::Expr::value(ast::Value::Null), ast::Ident::new(quote(name)));
+                let (expr, alias) = (ast::Expr::Identifier(ast::Ident::new(self.null)), ast::Ident::new(quote(name)));
                 select.projection.insert(place, ExprWithAlias { expr, alias });
             }
         }

@@ -38,7 +38,13 @@ pub(super) async fn for_today(call: &Call, capture: &Found, sql: String) -> Resu
 
 async fn with_names_of_today(call: &Call, capture: &Found, sql: String) -> Result<String> {
     let captured = &Capture::of(&capture.entry)?.expect("it is a capture").declaration.tables;
-    let sql = AsStored::spelled_out_in(&sql).filter(|plain| bound(captured, plain).is_ok()).unwrap_or(sql);
+    // A lost column's type is not known, and may have to fit another's.
+    let nulls = ["NULL", "NULL::integer", "NULL::date", "NULL::boolean", "NULL::interval", "NULL::time", "NULL::uuid"];
+    let plain = nulls
+        .into_iter()
+        .map_while(|null| AsStored::spelled_out_in(&sql, null))
+        .find(|plain| bound(captured, plain).is_ok());
+    let sql = plain.unwrap_or(sql);
     let tables = CapturedTables::of(&call.transaction, &capture.entry).await?;
     if tables.are_as_captured() {
         return Ok(sql);

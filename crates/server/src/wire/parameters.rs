@@ -91,10 +91,10 @@ pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argu
     Ok((arguments, total_bytes))
 }
 
-/// Whether a number, or each in an array of them, is NULL or can be read as an `integer`.
+/// Whether a number, or each in an array of them, is NULL or can be read as a `bigint`.
 fn has_only_integers(text: &str) -> bool {
     let mut members = text.split(['{', ',', '}', '"']).map(str::trim);
-    members.all(|it| it.is_empty() || it.eq_ignore_ascii_case("null") || Value::parse(it, Type::Int4).is_ok())
+    members.all(|it| it.is_empty() || it.eq_ignore_ascii_case("null") || Value::parse(it, Type::Int8).is_ok())
 }
 
 fn check_size(bytes: usize) -> Result<()> {

@@ -144,4 +144,8 @@ fn a_sweep_takes_the_fraction_that_it_has_described() {
             crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n105", "n95"]);
         }
     }
+    raw.exchange(&[parse("", "SWEEP $f IN (1, 0.9) SELECT 'n' || $1 / (2::bigint * $f) || '!'", &[]), sync()], b'Z');
+    let messages =
+        [bind("", "", true, &[Some(&twentieth)]), bind("", "", false, &[Some(b"5000000001")]), execute("", 0), sync()];
+    crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n2500000000!"]);
 }
