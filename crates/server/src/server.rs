@@ -104,11 +104,11 @@ impl Server {
     pub fn serve_sql(self: &Arc<Self>, listener: TcpListener) {
         let server = self.clone();
         tokio::spawn(async move {
-            server.accept(&listener, wire::serve).await;
-            let reason = shutting_down().message;
+            server.accept(&listener, &server.draining, &server.tasks, wire::serve).await;
+            let (never, unawaited) = Default::default();
             tokio::select! {
                 () = server.tasks.wait() => {}
-                () = wire::turn_away(listener, &server.access, Some(&server), &reason) => {}
+                () = server.accept(&listener, &never, &unawaited, wire::send_away) => {}
             }
         });
     }
@@ -118,7 +118,7 @@ impl Server {
         let routes = http::routes(self);
         let serve = move |server, arrival| http::serve(server, routes.clone(), arrival);
         let server = self.clone();
-        tokio::spawn(async move { server.accept(&listener, serve).await });
+        tokio::spawn(async move { server.accept(&listener, &server.draining, &server.tasks, serve).await });
     }
 
     /// Takes no more statements, and waits for the running ones. Says whether they all ended in time.
@@ -131,16 +131,18 @@ impl Server {
     async fn accept<F: Future<Output = ()> + Send + 'static>(
         self: &Arc<Self>,
         listener: &TcpListener,
+        until: &CancellationToken,
+        tasks: &TaskTracker,
         serve: impl Fn(Arc<Server>, Arrival) -> F,
     ) {
         loop {
             let accepted = tokio::select! {
                 biased;
-                () = self.draining.cancelled() => return,
+                () = until.cancelled() => return,
                 accepted = self.next_socket(listener) => accepted,
             };
             match accepted {
-                Ok(arrival) => scheduler::spawn_detached(self.tasks.track_future(serve(self.clone(), arrival))),
+                Ok(arrival) => scheduler::spawn_detached(tasks.track_future(serve(self.clone(), arrival))),
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a connection");
                     tokio::time::sleep(ACCEPT_PAUSE).await;

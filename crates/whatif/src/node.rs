@@ -171,7 +171,7 @@ async fn advise_clients(
     while let Ok(Some(words)) = advice.wait_for(Option::is_some).await.map(|words| words.clone()) {
         let listener = listen(sql).await?;
         tokio::select! {
-            () = server::turn_away(listener, access, None, &words) => {}
+            () = server::turn_away(listener, access, &words) => {}
             _ = advice.wait_for(Option::is_none) => {}
         }
     }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error};
 
-pub use self::startup::turn_away;
+pub use self::startup::{send_away, turn_away};
 use crate::server::{Arrival, Server};
 
 /// Why a message got no ordinary reply.

@@ -21,7 +21,7 @@ use crate::access::{Access, DATABASE, Stream};
 use crate::conversation::{Conversation, HangUpTest};
 use crate::limits::{SIGN_IN_MESSAGE_BYTES_MAX, SIGN_IN_TIMEOUT};
 use crate::lobby::Standing;
-use crate::server::{ACCEPT_PAUSE, Arrival, Server};
+use crate::server::{ACCEPT_PAUSE, Arrival, Server, shutting_down};
 use crate::users::Identity;
 
 // What the first packet has in the place of a protocol version.
@@ -61,19 +61,27 @@ pub async fn greet(server: Arc<Server>, Arrival { stream, client, ticket }: Arri
     server.draining.run_until_cancelled(greeting).await??.ok()?
 }
 
-/// For a node that cannot serve: ends every connection with this reason, until the future is dropped. The `server`'s statements
-/// can still be cancelled.
-pub async fn turn_away(listener: TcpListener, access: &Access, server: Option<&Server>, reason: &str) {
-    const CLIENTS_MAX: usize = 64;
-    let refuse = |stream| async move {
+/// For a node that drains. Its statements can still be cancelled.
+pub async fn send_away(server: Arc<Server>, Arrival { stream, ticket, .. }: Arrival) {
+    ticket.unless_evicted(refuse(&server.access, Some(&server), stream, &shutting_down().message)).await;
+}
+
+async fn refuse(access: &Access, server: Option<&Server>, stream: TcpStream, reason: &str) {
+    let refusing = async {
         if let Ok(Some(Negotiated { stream, .. })) = negotiate(access, server, stream).await {
             Socket::new(stream).0.close(Error::new(Code::new(b"57P03"), reason).into()).await;
         }
     };
+    _ = tokio::time::timeout(SIGN_IN_TIMEOUT, refusing).await;
+}
+
+/// For a node that cannot serve yet: ends every connection with this reason, until the future is dropped.
+pub async fn turn_away(listener: TcpListener, access: &Access, reason: &str) {
+    const CLIENTS_MAX: usize = 64;
     let clients = futures::stream::repeat(()).then(|()| listener.accept());
     let refusals = clients.for_each_concurrent(CLIENTS_MAX, |client| async {
         match client {
-            Ok((stream, _)) => drop(tokio::time::timeout(SIGN_IN_TIMEOUT, refuse(stream)).await),
+            Ok((stream, _)) => refuse(access, None, stream, reason).await,
             Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
         }
     });

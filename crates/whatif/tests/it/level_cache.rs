@@ -124,14 +124,15 @@ fn a_level_that_was_needless_beside_a_lost_one_is_made() -> Result<()> {
     let mut star = Star::on(3)?;
     let rows = "SELECT id, id % 24 AS h, id % 2 AS odd, id % 997 AS x FROM f";
     star.client.execute(&format!("CREATE TABLE g DISTRIBUTED BY (id) AS {rows}"))?;
-    star.client.execute("SET merge_limit_terms = 0; SET level_cache = wait")?;
+    star.client.execute("SET merge_limit_terms = 0; SET level_cache = wait; SET unreachable_timeout = '2min'")?;
     let (query, statement) = ("SELECT sum(x) FROM g", "DELETE FROM g WHERE h < 12");
     star.capture(query, "DELETE FROM g")?;
     star.ask(query, "DELETE FROM g WHERE h + odd < 12")?;
     assert!(star.ask(query, statement)?.contains("not worth making"));
     star.service.kill(2)?;
-    let has_its_own = |told: String| told.contains("A cached level") && !told.contains("just this shape");
-    eventually("it is made", || star.ask(query, statement).is_ok_and(has_its_own));
+    star.ask(query, statement).context("as the loss is found")?;
+    let told = star.ask(query, statement)?;
+    assert!(told.contains("A cached level") && !told.contains("just this shape"), "{told}");
     Ok(())
 }
 

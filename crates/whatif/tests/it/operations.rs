@@ -104,6 +104,7 @@ fn a_node_that_drains_takes_a_cancel_request_and_no_client() {
     service.terminate(0).unwrap();
     assert_eq!(idle.exchange(&[], b'E'), ["E 57P01"]);
     let newcomer = || Raw { stream: TcpStream::connect(&address).unwrap(), key: vec![] };
+    let _silent = Vec::from_iter((0..70).map(|_| newcomer()));
     assert_eq!(newcomer().exchange(&[startup("whatif", "whatif")], b'E'), ["E 57P03"]);
     newcomer().send(&[packet(&[&80877102u32.to_be_bytes(), &busy.key[..]].concat())]);
     assert_eq!(busy.exchange(&[], b'E'), ["E 57014"]);
