@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1048 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1049 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -765,6 +765,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1048 are mended
 
 | Bug | What the fix costs |
 |---|---|
+| [A backup or a restore hangs if one node's downloads from S3 do](backup_and_restore_hang_for_one_nodes_downloads.md) | As for uploads. |
 | [A backup fails or hangs if one node's uploads to S3 do](backup_fails_for_one_nodes_way_to_s3.md) | Over a link that is slower than that, the coordinator copies alone. It has no such limit. |
 | [A backup waits minutes for a node that loses S3 while it copies](backup_waits_for_a_node_that_loses_s3_midway.md) | One small read every five seconds, on each node that copies. |
 | [A backup waits minutes for a node that cannot reach S3](backup_waits_minutes_for_a_node_without_s3.md) |  |

@@ -28,9 +28,9 @@ use crate::loader::Loader;
 
 /// How many other backups may take a number while one tries to.
 const NUMBERS_TRIED_MAX: u64 = 16;
-/// An upload is overdue after this, and the time that its bytes take at the lowest rate.
-const UPLOAD_DELAY_MAX: Duration = Duration::from_secs(20);
-const UPLOAD_BYTES_PER_S_MIN: u64 = 256 << 10;
+/// A request is overdue after this, and the time that its bytes take at the lowest rate.
+const REQUEST_DELAY_MAX: Duration = Duration::from_secs(20);
+const REQUEST_BYTES_PER_S_MIN: u64 = 256 << 10;
 
 /// What the catalog had at one instant.
 #[derive(Serialize, Deserialize)]
@@ -93,7 +93,7 @@ pub(super) fn before_any_backup(error: Error) -> Error {
 pub(super) struct Archive {
     path: String,
     pub shelf: Shelf,
-    /// Is told of each upload that is overdue.
+    /// Is told of each request that is overdue.
     pub overdue: Arc<Notify>,
 }
 
@@ -115,7 +115,7 @@ impl Archive {
     ) -> Result<Copied> {
         let mut copied = Copied::default();
         let Some(folder) = contents.first().map(|(first, _)| folder_of(first.home)) else { return Ok(copied) };
-        let (sizes, mut work) = (self.shelf.sizes_in(&folder).await.map_err(self.blame())?, vec![]);
+        let (sizes, mut work) = (self.watched(0, self.shelf.sizes_in(&folder)).await?, vec![]);
         for (content, read) in contents {
             copied.bytes += content.bytes;
             let is_listed = sizes.get(&content.name()) == Some(&content.bytes);
@@ -131,23 +131,28 @@ impl Archive {
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
-        let allowed = UPLOAD_DELAY_MAX + Duration::from_secs(bytes.len() as u64 / UPLOAD_BYTES_PER_S_MIN);
-        let mut putting = Box::pin(self.shelf.put(key, bytes, true));
-        let put = match timeout(allowed, &mut putting).await {
-            Ok(put) => put,
-            Err(_) if self.shelf.is_on_s3() => {
+        self.watched(bytes.len() as u64, self.shelf.put(key, bytes, true)).await.map(drop)
+    }
+
+    /// Awaits a request that moves so many bytes, and tells if it is overdue.
+    fn watched<T>(&self, bytes: u64, request: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+        let mut request = Box::pin(request);
+        async move {
+            let allowed = REQUEST_DELAY_MAX + Duration::from_secs(bytes / REQUEST_BYTES_PER_S_MIN);
+            if let Ok(outcome) = timeout(allowed, &mut request).await {
+                return outcome.map_err(self.blame());
+            } else if self.shelf.is_on_s3() {
                 self.overdue.notify_one();
-                putting.await
             }
-            Err(_) => putting.await,
-        };
-        put.map(drop).map_err(self.blame())
+            request.await.map_err(self.blame())
+        }
     }
 
     /// Verified.
     pub async fn get(&self, content: &Content) -> Result<Bytes> {
         let key = content.key();
-        let bytes = self.shelf.get(&key).await.map_err(self.blame())?.ok_or_else(|| self.damage(&key, "is missing"))?;
+        let bytes =
+            self.watched(content.bytes, self.shelf.get(&key)).await?.ok_or_else(|| self.damage(&key, "is missing"))?;
         if blake3::hash(&bytes) == content.hash { Ok(bytes) } else { Err(self.damage(&key, "fails its checksum")) }
     }
 

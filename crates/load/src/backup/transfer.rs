@@ -1,7 +1,7 @@
 //! Copying files between the cluster and an archive, each shard's by one of its holders.
 //!
 //! A node that cannot use the archive, as when that is a folder on another machine, leaves its shards to the coordinator. So does
-//! one that fails to copy them, loses sight of the archive meanwhile, or has an upload hang.
+//! one that fails to copy them, loses sight of the archive meanwhile, or has a request hang.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
