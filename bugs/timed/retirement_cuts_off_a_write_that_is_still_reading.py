@@ -10,7 +10,8 @@ Control: a plain COPY, which takes its id first, is let finish after the same de
 """
 import io
 from concurrent.futures import ThreadPoolExecutor
-import pyarrow as pa, pyarrow.parquet as pq
+import pyarrow as pa
+import pyarrow.parquet as pq
 import s3
 import subprocess
 import threading

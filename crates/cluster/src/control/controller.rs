@@ -285,14 +285,13 @@ impl Controller<'_> {
         let mut is_first_to_limp = true;
         for member in map.members.values_mut() {
             let Some(heard) = self.heartbeats.get(&member.address) else { continue };
+            // One at a time, since each was judged as if the others stayed.
+            let mut has_turn = || !member.is_up() || std::mem::take(&mut is_first_to_limp);
             let steps_aside = match heard.heartbeat.fitness {
                 Fitness::Fit => false,
-                // One at a time, since each was judged as if the others stayed.
-                Fitness::Limping => {
-                    view.map.can_do_without(&member.address)
-                        && (!member.is_up() || std::mem::take(&mut is_first_to_limp))
-                }
-                Fitness::Unreached | Fitness::Leaving => true,
+                Fitness::Limping => view.map.can_do_without(&member.address) && has_turn(),
+                Fitness::Unreached => view.map.can_write_without(&member.address) && has_turn(),
+                Fitness::Leaving => true,
             };
             let liveness = match (member.liveness, heard.since.elapsed()) {
                 _ if heard.fresh && !steps_aside => Liveness::Up,

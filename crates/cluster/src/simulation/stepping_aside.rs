@@ -166,9 +166,13 @@ async fn nodes_that_take_no_calls_step_aside_and_lose_their_shards_until_they_do
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_takes_no_calls_stays_up_if_no_write_could_do_without_it() {
-    let world = World::found_with(SeedableRng::seed_from_u64(0), 3, false).await;
-    (0..3).for_each(|index| watch(&world, index));
-    world.harm(2, |machine| machine.takes_no_calls = true);
-    sleep(Duration::from_secs(60)).await;
-    assert!(world.serving(2).unwrap().catalog.view().is_up());
+    for nodes in [3, 4] {
+        let world = World::found_with(SeedableRng::seed_from_u64(0), nodes, false).await;
+        (0..nodes).for_each(|index| watch(&world, index));
+        (2..nodes).for_each(|index| world.harm(index, |machine| machine.takes_no_calls = true));
+        for _ in 0..60 {
+            sleep(Duration::from_secs(1)).await;
+            assert!(world.serving(2).unwrap().catalog.view().map.up().count() >= 3, "of {nodes}");
+        }
+    }
 }
