@@ -5,12 +5,17 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be wrong
 
 - Under `SET ROLE ann`, a session can still change the password of the user who signed in. PostgreSQL goes by the current role.
+- Two pairs of transactions commit with no serial outcome: `TRUNCATE` beside an insert with a `NEW_FILES` load that finds nothing; and on an empty table, `TRUNCATE; COPY` beside `DELETE; COPY`.
+- The workbench's upload may merge the rows of a CSV with unescaped quotes. Its test that a filter's rows can be followed counts as passed if it fails, or while it is stale.
+- `INFER` of a `real` beside integers gives 0.10000000149, where an external table gives 0.1.
+- An error of the disk on an import, export or backup path can be `42501`. One of encoding names no line, unless the file is in UTF-8.
 - `SameRuns` (`load/src/compact.rs`) may find a run at another place, where one write has made identical segments.
 - `Relation::select` may be wrong to drop a split key that is NULL.
 
 ## Could hang or starve
 
 - A cursor over long computed texts once took a node of 512 MiB to 656. With texts of 30 kB to 1 MB, four trials peaked at 267 to 478 MiB, within 15 of the same before [such texts came in pieces](bugs/long_text_that_is_written_twice_is_refused.md).
+- A clone's `57014` came 13 s late during a zone's loss (seed 910273). The first load after one link is cut takes 5 to 16 s, also away from the cut. Writes once waited 5.5 s beside a clean stop.
 - A client closed `/api/copy` with 200 kB of its body unread, and the statement before the `COPY` ran on for over 5 s. TCP may hold the close back behind those bytes.
 - In records under faults, a timeout came 5.9 s late on a very busy machine (910902), and two `WI002` came before `unreachable_timeout` (910901).
 - Writes stalled for 31 and 45 s when a loss of packets moved to another zone.

@@ -1,5 +1,10 @@
 # The planted bugs
 
+## The first whole run
+
+`promises/planted/run` ran on the code of cd0d531d, optimised, two at a time, at a load of 100 to 240. The seeds were 1 and 80010. **It caught 17, and [missed `lease-from-the-answer`](bugs/check_misses_a_planted_lease.md).**
+None of the nine controls broke any promise. Eight wide patterns were then narrowed to complaints of that run. The lab's disks [have since changed](bugs/labs_power_cut_zeroes_synced_files.md).
+
 ## In refreshes, caches, leases, zones and restores
 
 A tester who wrote none of that code planted 13 bugs in one unoptimised build of cef33802, each behind a value of `PLANTED`. The seed was 80010, and the load on 32 cores 80 to 280.

@@ -55,6 +55,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1049 are mended
 | [On twelve nodes, Larkspur's scenarios are slower than in 0.2.3, above all just after capturing](working_day_is_slower_after_a_capture.md) | slow |
 | [Writes wait a second or two when a voter limps](writes_wait_for_a_limping_voter.md) | slow |
 | [A write waits 12 to 19 s when voters are paused](writes_wait_for_successors_of_paused_voters.md) | slow |
+| [The promise check can miss a lease that counts from a delegate's answer](check_misses_a_planted_lease.md) | checks |
 | [A test of a power cut once waited in vain for the cluster to ask for a recovery](test_of_a_power_cut_once_waited_in_vain.md) | checks |
 | [The fuzzer's seed 16 has timed out twice under load, and a test of the migration once](tests_have_timed_out_under_load.md) | checks |
 
@@ -1146,3 +1147,4 @@ Each has a page: how it showed, its cause, its fix and its test. 1049 are mended
 | [The fuzzer's judge reports a right answer at seed 21300152](fuzzers_judge_takes_an_unused_views_table_for_captured.md) |  |
 | [The lab's power cut could zero a file that had been synced](labs_power_cut_zeroes_synced_files.md) | A disk's image does not shrink, and can take 2 GiB. |
 | [The test of dying relays can end before one of them has shards again](test_of_relays_races_a_nodes_return.md) |  |
+| [The judge of `WHY NOT` relaxed a condition in a pinned subquery](why_nots_judge_relaxes_a_pinned_subquery.md) |  |

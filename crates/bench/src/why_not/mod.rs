@@ -112,6 +112,15 @@ impl<'a> Trial<'a> {
             pins.push(self.names[*self.random.pick(&free)].clone());
             free.retain(|place| !pins.contains(&self.names[*place]));
         }
+        // A pin also holds all that is in its subqueries, and in the `WITH` queries that those read.
+        let mut held = pins.join(" ");
+        for (name, query) in self.case.capture.query.with.iter().rev() {
+            if held.contains(&format!(" {name} ")) {
+                held += &format!(" {query}");
+            }
+        }
+        let counts = self.names.iter().counts();
+        free.retain(|place| held.matches(&self.names[*place]).count() < counts[&self.names[*place]]);
         let line = if pins.is_empty() { "WHY NOT".into() } else { format!("WHY NOT EXCEPT ({})", pins.join("; ")) };
         let capture = self.case.capture.clone();
         let allow = capture.allow().into_iter().chain([line]).join("; ");
