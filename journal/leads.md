@@ -4,6 +4,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
+- `sum(DISTINCT x) + count(*)` gets a total in the workbench, since any sum plus a statistic passes for a bill.
 - Under `SET ROLE ann`, a session can still change the password of the user who signed in. PostgreSQL goes by the current role.
 - Two pairs of transactions commit with no serial outcome: `TRUNCATE` beside an insert with a `NEW_FILES` load that finds nothing; and on an empty table, `TRUNCATE; COPY` beside `DELETE; COPY`.
 - The workbench's upload may merge the rows of a CSV with unescaped quotes. Its test that a filter's rows can be followed counts as passed if it fails, or while it is stale.
@@ -14,6 +15,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could hang or starve
 
+- A backup whose uploads of 10 MiB hang on one node succeeded only after 78 s.
 - A cursor over long computed texts once took a node of 512 MiB to 656. With texts of 30 kB to 1 MB, four trials peaked at 267 to 478 MiB, within 15 of the same before [such texts came in pieces](bugs/long_text_that_is_written_twice_is_refused.md).
 - A clone's `57014` came 13 s late during a zone's loss (seed 910273). The first load after one link is cut takes 5 to 16 s, also away from the cut. Writes once waited 5.5 s beside a clean stop.
 - A client closed `/api/copy` with 200 kB of its body unread, and the statement before the `COPY` ran on for over 5 s. TCP may hold the close back behind those bytes.
