@@ -148,6 +148,7 @@ Testers (models) who wrote none of these read them. What they did not list is as
 | Check | What changed | The rule |
 |---|---|---|
 | `waiting::a_capture_can_be_stopped_while_a_holder_reads…` | It has three nodes in the place of one, and also purges. Its assertion is the same. | A lone node can do nothing for old files, and no longer waits to read them. |
+| `what_had_a_name_when_a_voter_fell_silent…` | It fills three of six disks for four. A reader (a model) found that nothing then tests the case in which most disks have room, but too few for a write. | [Half of the disks are enough](bugs/drop_makes_no_room_for_captures_beside_a_dead_voter.md) |
 | `room_for_a_whole_file_is_held_only…`, `voters_without_room_ahead…` | The bound is 208 MiB for 320. The open script has 300 MiB for 370, with which its bug no longer shows. | [Room is held on shorter disks](bugs/voters_without_room_ahead_outgrow_a_log_file.md) |
 
 ## Questions and editions

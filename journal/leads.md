@@ -24,6 +24,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be refused
 
+- A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
 - `has_table_privilege('public', …)`, with `42704`.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
 - Two large `LIMIT`s in a `UNION ALL` got `53200` at times, on 256 MiB.

@@ -146,8 +146,8 @@ impl Port {
         let to = machine_at(&envelope.address);
         DEEPEST_CALL.set(DEEPEST_CALL.get().min(stack_position()));
         super::overload::note_call(self.node, to, &request);
-        let is_behind_firewall = |node: usize| world.machines.lock()[node].takes_no_calls;
-        if is_behind_firewall(to) && !is_behind_firewall(self.node) {
+        let firewall = |node: usize| world.machines.lock()[node].firewall;
+        if firewall(to).is_some() && firewall(to) != firewall(self.node) {
             sleep(CONNECTION_TIMEOUT).await;
             return Err(reset());
         }

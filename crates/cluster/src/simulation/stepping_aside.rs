@@ -152,8 +152,10 @@ async fn no_write_waits_for_a_node_behind_a_cut_link_and_neither_end_steps_aside
 #[tokio::test(start_paused = true)]
 async fn nodes_that_take_no_calls_step_aside_and_lose_their_shards_until_they_do() {
     let world = watchful(0).await;
-    for closed in [vec![3], vec![], vec![1, 2], vec![]] {
-        (0..6).for_each(|index| world.harm(index, |machine| machine.takes_no_calls = closed.contains(&index)));
+    for (closed, firewalls) in [(vec![3], 1), (vec![], 1), (vec![1, 2], 2), (vec![], 1), (vec![1, 2], 1), (vec![], 1)] {
+        (0..6).for_each(|index| {
+            world.harm(index, |machine| machine.firewall = closed.contains(&index).then_some(index % firewalls))
+        });
         sleep(Duration::from_secs(45)).await;
         check_aside(&world, &closed).await;
         let began = Instant::now();
@@ -169,7 +171,7 @@ async fn a_node_that_takes_no_calls_stays_up_if_no_write_could_do_without_it() {
     for nodes in [3, 4] {
         let world = World::found_with(SeedableRng::seed_from_u64(0), nodes, false).await;
         (0..nodes).for_each(|index| watch(&world, index));
-        (2..nodes).for_each(|index| world.harm(index, |machine| machine.takes_no_calls = true));
+        (2..nodes).for_each(|index| world.harm(index, |machine| machine.firewall = Some(0)));
         for _ in 0..60 {
             sleep(Duration::from_secs(1)).await;
             assert!(world.serving(2).unwrap().catalog.view().map.up().count() >= 3, "of {nodes}");

@@ -65,8 +65,8 @@ pub struct Machine {
     pub is_lossy: bool,
     /// The same, for the nodes of that zone alone.
     pub lossy_zone: Option<String>,
-    /// Whether it is behind a firewall that drops calls from outside, and lets the answers to its own through.
-    pub takes_no_calls: bool,
+    /// The firewall that it is behind. That drops calls from outside, and lets the answers to its own through.
+    pub firewall: Option<usize>,
     /// For how long its monotonic clock has stood still.
     pub slept: Duration,
     pub is_full: bool,
