@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1050 are mended, and 51 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1051 are mended, and 51 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -498,6 +498,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1050 are mended
 | [After `40003`, a transaction's writes to temporary tables were undone while its others took effect](temporary_half_of_a_commit_in_doubt.md) | The client has to connect again and make its temporary tables anew, even if the commit turns out to have failed. |
 | [A purge whose session was terminated gave an error that says that nothing was written](terminated_purge_hides_its_effect.md) |  |
 | [A prepared statement's `text` parameter took the new type of the column beside it](text_parameter_is_typed_afresh.md) |  |
+| [The text `whatif.fence` became NULL](text_that_spells_a_fences_mark_becomes_null.md) |  |
 | [A `character` parameter, a `regclass` and a default were shown otherwise than in PostgreSQL](three_small_wrong_values.md) | A padded `character` that reaches those places through a choice or a subquery, or goes into a new table, gets `0A000`. |
 | [`20260301-10:30:00` was loaded as midnight](time_after_a_hyphen_is_dropped.md) |  |
 | [A time or an interval that was made a text on `pg_catalog` was misspelt](time_as_text_on_pg_catalog_is_misspelt.md) |  |

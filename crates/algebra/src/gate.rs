@@ -26,8 +26,8 @@ const GATE_OPERATORS_MAX: usize = 400;
 /// that would grow by more operators than this is left as it is.
 const GROWTH_OPERATORS_MAX: usize = 4_000;
 
-/// The value of the idle column that marks the place of a fence.
-const FENCE: &str = "whatif.fence";
+/// The value of the idle column that marks the place of a fence. No text of a user's has a NUL.
+const FENCE: &str = "\0fence";
 
 pub(crate) fn is_place_of_a_fence(node: &Plan) -> bool {
     matches!(node, Plan::Extend { value: Expr::Literal(Value::Text(text), _), .. } if &**text == FENCE)
