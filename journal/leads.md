@@ -4,6 +4,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
+- `U&'\0000fence'` is taken for a text of six characters, though no text may have a NUL. That one spells [the mark of a fence](bugs/text_that_spells_a_fences_mark_becomes_null.md).
 - `sum(DISTINCT x) + count(*)` gets a total in the workbench, since any sum plus a statistic passes for a bill.
 - Under `SET ROLE ann`, a session can still change the password of the user who signed in. PostgreSQL goes by the current role.
 - Two pairs of transactions commit with no serial outcome: `TRUNCATE` beside an insert with a `NEW_FILES` load that finds nothing; and on an empty table, `TRUNCATE; COPY` beside `DELETE; COPY`.
