@@ -31,6 +31,7 @@ pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
     let text = || String::from_utf8_lossy(field);
     let is_inferred_a_text = || Shape::of(&text()) == Shape::Of(Type::Text);
     match (ty, field.strip_prefix(b"-").unwrap_or(field)) {
+        (_, [b'+', rest @ ..]) if rest.contains(&b'.') => check_text(rest, ty, order),
         (_, [b'0' | b'+', b'0'..=b'9', ..]) if (ty.is_number() || ty.is_float()) && is_inferred_a_text() => {
             Err(refusal(ty, Type::Text))
         }
@@ -38,7 +39,12 @@ pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
         (Type::Date, _) if field.len() <= 10 => Ok(()),
         (Type::Timestamp, _) if has_only_a_clock() => Ok(()),
         // No fraction is read as an integer, and programs print a float's with more digits than it has.
-        _ if ty.is_integer() || wider(ty).is_none() || (ty.is_float() && field.contains(&b'.')) => Ok(()),
+        _ if ty.is_integer()
+            || wider(ty).is_none()
+            || (ty.is_float() && field.iter().any(|byte| b".eE".contains(byte))) =>
+        {
+            Ok(())
+        }
         _ => needed_by(&text(), ty, order).map_or(Ok(()), |wide| Err(refusal(ty, wide))),
     }
 }

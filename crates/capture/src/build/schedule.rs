@@ -51,6 +51,13 @@ pub(super) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
         return Ok(true);
     }
     let recorded = if let Upkeep::Every { views, .. } = &origin.upkeep { &views[..] } else { &origin.views };
+    let names = |text| {
+        Mention::all_within(text).map(|all| std::collections::BTreeSet::from_iter(all.into_iter().map(|it| it.name)))
+    };
+    // It reads no view. Its text differs since a `*` has been narrowed.
+    if recorded.is_empty() && names(&origin.definition)? == names(&origin.over_tables)? {
+        return Ok(true);
+    }
     if !recorded.is_empty() && *recorded == views_read(transaction, &origin.definition).await? {
         return Ok(true);
     }

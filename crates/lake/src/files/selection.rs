@@ -36,8 +36,10 @@ fn family_of(name: &str) -> String {
         (Some((_, ending)), _) if !is_number(ending) => format!("*.{ending}"),
         // On S3 it may stand for an empty folder of a year or a day.
         _ if is_number(name) => "?".repeat(name.len()),
-        // A UUID may begin with letters.
-        (_, Some((start, _))) => format!("{}#", start.trim_end_matches(|sign: char| sign.is_ascii_hexdigit())),
+        // A UUID may begin with letters. `2026_$folder$` and `2026_DONE` are markers.
+        (_, Some((start, rest))) if !rest.contains(|sign| matches!(sign, '$' | 'G'..='Z')) => {
+            format!("{}#", start.trim_end_matches(|sign: char| sign.is_ascii_hexdigit()))
+        }
         _ => name.to_owned(),
     }
 }

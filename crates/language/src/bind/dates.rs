@@ -75,15 +75,19 @@ impl Dates {
         Expr::quoted(text, ty)
     }
 
-    pub(super) fn cast(self, value: Expr, ty: Type, is_input: impl Fn(&str) -> bool) -> Result<Expr> {
-        let is_ambiguous_input = |part: &Expr| matches!(part, Expr::Literal(exact::Value::Text(text), _) if is_input(text) && Dates::check_unambiguous(text, ty).is_err());
+    /// `inputs` are those of a sweep that are texts. A computed text may have a part of any.
+    pub(super) fn cast<'a>(self, value: Expr, ty: Type, mut inputs: impl Iterator<Item = &'a str>) -> Result<Expr> {
+        let is_harmless = |input: &str| {
+            !input.contains(|sign: char| sign.is_ascii_digit()) || DateOrder::Undeclared.read(input, ty).is_ok()
+        };
         match &value {
             _ if self == Dates::MonthFirst || value.ty() != Type::Text || !is_dated(ty) => value.cast(ty),
             Expr::Literal(text, _) => {
                 let Some(text) = text.to_text(Type::Text) else { return Ok(Expr::null(ty)) };
-                if self == Dates::AsStored && is_input(&text) { Dates::Unambiguous } else { self }.quoted(&text, ty)
+                if self == Dates::AsStored && inputs.any(|input| input == text) { Dates::Unambiguous } else { self }
+                    .quoted(&text, ty)
             }
-            _ if self == Dates::AsStored && !value.contains(&is_ambiguous_input) => value.cast(ty),
+            _ if self == Dates::AsStored && inputs.all(is_harmless) => value.cast(ty),
             _ => Err(refusal_of_cast()),
         }
     }

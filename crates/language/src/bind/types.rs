@@ -87,7 +87,7 @@ impl Typing<'_> {
         let value = self.typed(operand, ty)?;
         // Plain `numeric` keeps a value's digits, so the scale that is known stays known.
         let ty = if ty == Type::Numeric && value.ty().is_number() { value.ty().as_numeric() } else { ty };
-        let value = self.dates.cast(value, ty, |text| self.is_input(text))?;
+        let value = self.dates.cast(value, ty, self.text_inputs())?;
         match max_chars {
             Some(chars) => Expr::call(Function::Varchar { chars, cut: true }, vec![value]),
             None => Ok(value),

@@ -335,10 +335,10 @@ impl<'a> Typing<'a> {
         }
     }
 
-    /// Whether a sweep's input of type `text` has this value.
-    pub(super) fn is_input(&self, text: &str) -> bool {
+    /// The values of a sweep's inputs of type `text`.
+    pub(super) fn text_inputs(&self) -> impl Iterator<Item = &str> {
         let typed = self.point.iter().filter(|input| !matches!(input.reading, Reading::Untyped));
-        typed.map(|input| &input.value).any(|value| matches!(value, Value::Text(own) if **own == *text))
+        typed.filter_map(|input| if let Value::Text(text) = &input.value { Some(&**text) } else { None })
     }
 
     /// The operand as it would be if it were bound now: a placeholder may have been given a type since it was.

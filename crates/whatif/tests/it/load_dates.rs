@@ -167,6 +167,19 @@ fn with_the_day_first_a_scenario_is_checked_over_the_captures_behind_a_view() {
 }
 
 #[test]
+fn with_the_day_first_no_part_of_a_sweeps_text_becomes_a_date() {
+    let mut node = Loading::start("day date");
+    node.run("INSERT INTO t VALUES ('2026-04-01'); CREATE CAPTURE c AS SELECT count(*) FROM t ALLOW (ALL)");
+    for day in ["(SELECT $d)::date", "split_part($d, ' to ', 1)::date"] {
+        node.run(&format!("RESET DateStyle; CREATE OR REPLACE SCENARIO s AS (DELETE FROM t WHERE day = {day})"));
+        node.run("SET DateStyle = DMY");
+        let sweep = |text| format!("WHAT IF (SCENARIO s) SWEEP $d IN (VALUES ('{text}')) TABLE c");
+        assert_eq!(node.run(&sweep("2026-04-01")), "2026-04-01|0");
+        assert_says(node.run(&sweep("01/04/2026 to 02/04/2026")), &["0A000", "DateStyle DMY"]);
+    }
+}
+
+#[test]
 fn a_capture_and_a_scenario_keep_their_meaning() {
     let mut node = Loading::start("day date");
     node.run("INSERT INTO t VALUES ('2026-01-01'), ('2026-01-03'), ('2026-02-15')");

@@ -236,7 +236,7 @@ class ParquetFolders(lake.LakeTest):
         ]:
             table = Parquet(FOLDER, numbers(1))
             Path(*table.data_files()).rename(Path(table.path, full))
-            for marker in ("READY", "_SUCCESS", "done.flag", "COMPLETE", "done.20260301", "2026"):
+            for marker in ("READY", "_SUCCESS", "done.flag", "COMPLETE", "done.20260301", "2026", "1_$folder$", "1_DONE"):
                 Path(table.path, marker).touch()
             self.attach(name, table)
             self.assertEqual(self.rows(f"TABLE {name}"), [(0,)])
