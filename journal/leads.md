@@ -4,6 +4,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
+- Under `DateStyle DMY`, `SET $s = '01/04/2026'` for a text parameter that the capture casts has the month first, as has an `UPDATE` of such a column. Version 0.4 refused both. A subquery with the alias `"stored SQL"` escapes the check of dates.
 - `U&'\0000fence'` is taken for a text of six characters, though no text may have a NUL. That one spells [the mark of a fence](bugs/text_that_spells_a_fences_mark_becomes_null.md).
 - `sum(DISTINCT x) + count(*)` gets a total in the workbench, since any sum plus a statistic passes for a bill.
 - Under `SET ROLE ann`, a session can still change the password of the user who signed in. PostgreSQL goes by the current role.
@@ -25,6 +26,8 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be refused
 
+- A schedule, once a view with a harmless `*` is made again after `ADD COLUMN`, as dbt does.
+- With `SKIP 1`, a file of CR lines whose only row has a quoted LF.
 - A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
 - `has_table_privilege('public', …)`, with `42704`.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.

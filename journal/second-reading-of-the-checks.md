@@ -55,3 +55,16 @@ It covers [the checks that changed](changed-checks.md) up to cd0d531d, and what 
 | P83, schedules | `refresh_error` shows an outage, overload or conflict only from the fourth in a row. | **The manual promises less than in 0.4.** |
 | P31 and P48, a limping node | Its own clients' writes give way, and may get `40001`. | New in the manual, and within E27. |
 | Limits | About 900 captures of a table; a thousand members in one `GRANT`; 300,000 rows of a `MERGE` for each GiB; computed texts | **New in the manual.** The last two are open bugs. The first is the price of always being able to revoke and drop. |
+
+## Later changes
+
+Testers (models) of the later fixes read the checks that those changed, up to b5908e72. They found the others as strict.
+
+| Check | Verdict |
+|---|---|
+| `promises/lab/disk.py`, without `discard` | As strict. In ten power cuts with it and ten without, all 20 unsynced files were lost. |
+| The fuzzer's judge of uncaptured tables, and the checks that were restored above | At least as strict. They were only read. |
+| `crowding::a_query_without_a_timeout…`, `rights.rs`, `keeping.rs`, `machines.rs` | Each was weaker than its draft. [The list of changes](changed-checks.md) has what is left of that. |
+| `load_dates.rs` | A little weaker: an ambiguous value of a sweep that nothing reads is no longer tried. |
+
+Nobody else has read the narrower patterns of `promises/planted/run`, or the change to the judge of `WHY NOT`.
