@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1054 are mended, and 60 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1055 are mended, and 60 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -793,6 +793,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1054 are mended
 | [Queries on pg_catalog and statements on users ignore the session's `unreachable_timeout`](catalog_query_ignores_unreachable_timeout.md) | A query that first waits for its turn and then computes without a break can take up to 40 s in all. |
 | [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead](clock_jump_stops_a_schedule.md) | Until it is refreshed, such a capture's `behind` is that distance. |
 | [A node that was cloned from another's disk votes as that one](cloned_disk_votes_as_its_original.md) |  |
+| [`cluster up` could fail, since the workbench's port had been taken](cluster_up_loses_the_workbenchs_port.md) |  |
 | [A `COMMIT` outlasted its timeout while too few voters were up](commit_outlasts_its_timeout_while_voters_are_short.md) |  |
 | [The counters to alert on were missing from `/metrics` until they first grew](counters_are_absent_until_they_grow.md) |  |
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |

@@ -84,9 +84,18 @@ pub fn run(flags: DemoFlags) -> Result<()> {
     })
 }
 
+/// On Linux it stays bound while this process lives, so that no connection is given its port. A node can still listen on it.
 pub fn free_address(preferred_port: u16) -> std::io::Result<String> {
     let listener = TcpListener::bind(("127.0.0.1", preferred_port)).or_else(|_| TcpListener::bind("127.0.0.1:0"))?;
-    Ok(listener.local_addr()?.to_string())
+    let address = listener.local_addr()?;
+    drop(listener);
+    if cfg!(target_os = "linux") {
+        let holder = tokio::net::TcpSocket::new_v4()?;
+        holder.set_reuseaddr(true)?;
+        holder.bind(address)?;
+        std::mem::forget(holder);
+    }
+    Ok(address.to_string())
 }
 
 struct Tour {
@@ -215,4 +224,12 @@ impl Tour {
         rows.sort();
         Ok(Answer { rows, elapsed })
     }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[tokio::test]
+async fn a_free_address_is_kept_for_its_node() {
+    let address = free_address(0).unwrap().parse().unwrap();
+    assert!(tokio::net::TcpSocket::new_v4().unwrap().bind(address).is_err());
+    cluster::listen(&[address]).await.unwrap();
 }
