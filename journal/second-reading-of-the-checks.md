@@ -1,6 +1,6 @@
 # A second reading of the changed checks
 
-It covers [the checks that changed](changed-checks.md) up to cd0d531d, and what was done about each verdict.
+It covers [the checks that changed](changed-checks.md) up to 52307c00, and what was done about each verdict.
 
 | Check | What changed | Verdict |
 |---|---|---|
@@ -67,4 +67,17 @@ Testers (models) of the later fixes read the checks that those changed, up to b5
 | `crowding::a_query_without_a_timeout…`, `rights.rs`, `keeping.rs`, `machines.rs` | Each was weaker than its draft. [The list of changes](changed-checks.md) has what is left of that. |
 | `load_dates.rs` | A little weaker: an ambiguous value of a sweep that nothing reads is no longer tried. |
 
-Nobody else has read the narrower patterns of `promises/planted/run`, or the change to the judge of `WHY NOT`.
+## Up to 52307c00
+
+A second reader (a model) who wrote none of these read them. It ran only what is said to have been run.
+
+| Check | What changed | Verdict |
+|---|---|---|
+| `formats/other-columns.slt`, `formats/unrecorded-calls.slt` | Six demands for `55000` became answers (adcf24b0). Nothing under `formats/` has changed since b5908e72. | Stricter. Versions 0.2.3 and 0.4 were run on the same folders, and give those six answers. `without_by` must still be refused. |
+| `a_node_that_takes_no_calls_stays_up…` | Three nodes must be up each second, of three and of four. It asked once, of one node of three. | Stricter. |
+| `nodes_that_take_no_calls_step_aside…`, the simulated firewall | Two nodes may be behind different firewalls. | Stricter. The old cases stay, and mean the same. |
+| `a_level_that_was_needless_beside_a_lost_one_is_made` | The second scenario after the loss must have the level, where any later one would do. | Stricter on the level, and no error is passed over. A scenario may wait two minutes for a shard, so it bounds no time. |
+| `a_node_that_drains_takes_a_cancel…`, `load_inferred.rs`, `parameters.rs`, the lakes' markers, three golden files | More sockets and more cases | Stricter. No assertion is gone. |
+| The patterns of `promises/planted/run` | Eight are narrower, and each bug has a control. | Stricter on the bug: each pattern matches a part of what the old one did. A little weaker on the control, which is searched for the same pattern. One that breaks P81 or P86 no longer leaves a bug unproved, so read the controls' verdicts. 0.4 had no control. |
+| `lease-from-the-answer.patch`, the only patch changed since 0.4 | Its context | It plants the same bug. All 18 patches were tried, and apply. [The check can miss this one](bugs/check_misses_a_planted_lease.md). |
+| The fuzzer's judge of `WHY NOT` | It pins the operators in a pin's subqueries, and in the `WITH` queries that those read. | It follows the manual, and now reports an explanation that relaxes such an operator. It goes by text, so it also pins an outer `a = 1` beside a pinned `a = 10`. There it would report a right explanation, and pass its absence. Seed 771400095 was run, and passes, but it now asks no question, so it shows nothing of the product. The next 150 seeds judged 1,505 answers, and found no difference. |
