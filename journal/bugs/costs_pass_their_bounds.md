@@ -5,7 +5,7 @@ Class: slow
 Found by: not recorded
 
 **How it showed.** Of 1,000 random reports, 49 captures and 39 of 3,531 scenarios did. On 200 machines forty full scans
-at once took 2.4 s, and no run on 1,000 has been made.
+at once took 2.4 s, and [999 missed every target of time](../../docs/scale.md).
 The revenue of four million calls as one total, on five nodes, cost 19 queries in processor time in one run, and 9.9 in another (`bugs/checks/costs_of_a_hot_group.py`).
 
 **Cause.** See [docs/speed.md](../../docs/speed.md).
