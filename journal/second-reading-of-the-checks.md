@@ -80,4 +80,4 @@ A second reader (a model) who wrote none of these read them. It ran only what is
 | `a_node_that_drains_takes_a_cancel…`, `load_inferred.rs`, `parameters.rs`, the lakes' markers, three golden files | More sockets and more cases | Stricter. No assertion is gone. |
 | The patterns of `promises/planted/run` | Eight are narrower, and each bug has a control. | Stricter on the bug: each pattern matches a part of what the old one did. A little weaker on the control, which is searched for the same pattern. One that breaks P81 or P86 no longer leaves a bug unproved, so read the controls' verdicts. 0.4 had no control. |
 | `lease-from-the-answer.patch`, the only patch changed since 0.4 | Its context | It plants the same bug. All 18 patches were tried, and apply. [The check can miss this one](bugs/check_misses_a_planted_lease.md). |
-| The fuzzer's judge of `WHY NOT` | It pins the operators in a pin's subqueries, and in the `WITH` queries that those read. | It follows the manual, and now reports an explanation that relaxes such an operator. It goes by text, so it also pins an outer `a = 1` beside a pinned `a = 10`. There it would report a right explanation, and pass its absence. Seed 771400095 was run, and passes, but it now asks no question, so it shows nothing of the product. The next 150 seeds judged 1,505 answers, and found no difference. |
+| The fuzzer's judge of `WHY NOT` | It pins the operators in a pin's subqueries, and in the `WITH` queries that those read. | It follows the manual, and now reports an explanation that relaxes such an operator. It goes by text, so it also pins an outer `a = 1` beside a pinned `a = 10`. There it would report a right explanation, and pass its absence. Seed 771400095 was run, and passes, but it now asks no question, so it shows nothing of the product. The next 150 seeds judged 1,660 answers, and found no difference. |
