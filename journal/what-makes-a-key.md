@@ -27,6 +27,8 @@ Only the last was built.
 
 An amount may be set though it ranks rows. It is what the result has row by row, or in a sum or a product. To be shown as a `min` is not enough, unless that is what ranks.
 
+The result's own order makes a key only of a column that has no fractions and no other use, and leaves insertions alone.
+
 What an order meets is followed by the plan's columns, and no longer by the tables'. A label in a `UNION`, an `EXISTS` and another rank are made of no table's column, and yet tell about a row.
 
 ## What stays possible

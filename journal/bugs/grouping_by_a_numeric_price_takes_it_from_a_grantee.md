@@ -1,6 +1,6 @@
 # Under `ALLOW (ALL)`, a grantee may not scale a `numeric` that both ranks and groups rows
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the later fixes to dates, views and loads
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the later fixes to dates, views and loads
 
 **Cause.** Such a key is grouped by its canonical spelling and shown as its `min`, which `Uses::new` (`capture/src/exposure/uses.rs`) takes for no amount.
 
-**Fix.** Sparing the canonical key did not help, since that is not what is shown. The owner can add a line for the price.
+**Fix.** An aggregate of the very column whose canonical spelling is the key shows that column row by row. Floats had the same fault.
 
-**Test.** `bugs/open/refused/grouping_by_a_numeric_price_takes_it_from_a_grantee.py`.
+**Test.** `rights::a_price_that_ranks_and_groups_rows_is_scaled_whatever_its_type`.
 
 **Cost.** None.

@@ -1,12 +1,9 @@
-"""Under ALLOW (ALL), close kin of three mended forms still let a grantee read each chosen customer's fee.
+"""Under ALLOW (ALL), an id that ranks rows and is shown coarsely lets a grantee read each chosen customer's fee.
 
-Promise: 72. docs/access.md: a column that orders rows for a window or a LIMIT, or is compared with another row's, is a
-key unless it is shown whole. order_by_a_hidden_id_singles_out_a_customer lists a coarse key and a sorted subquery
-under OVER () as mended, and so does id_compared_without_an_equals_sign_singles_out_a_customer IS NOT DISTINCT FROM.
+Promise: 72. docs/access.md: a column that orders rows for a window or a LIMIT is a key unless it is shown whole.
 What happens: she puts an id of her choice first. No result has the id.
-Cause, in capture/src/exposure: `Uses::new` (uses.rs) knows `id / 1000` as coarse only as a group's own computed key.
-`search_window` (hidden_keys.rs) takes every tie-breaker but the first for an amount. `tested` (links.rs) takes `Same`
-for a pairing if both sides have a part of a summary.
+Cause: `Uses::new` (capture/src/exposure/uses.rs) knows `id / 1000` as coarse only as a group's own computed key.
+The last two queries are mended.
 """
 import lab
 

@@ -2,8 +2,7 @@
 
 Promise: 72. docs/access.md: a column that "orders rows for a window or a LIMIT" is a key, unless it is shown whole.
 What happens: she puts an id of her choice first. No result has the id, nor a sum of ids.
-Cause: `search` (capture/src/exposure/hidden_keys.rs) passes over a last Sort, whose order the client sees, and over
-the order of a min.
+Cause: `search` (capture/src/exposure/hidden_keys.rs) passes over the order of a min. The first query is mended.
 """
 import lab
 

@@ -120,10 +120,16 @@ impl Query<'_> {
         // Among peers, these are the order.
         if is_folded {
             let leads = |key: Column| window.order.is_empty() && window.tie_breakers[0].column == key;
-            let telling = window.tie_breakers.iter().map(|key| key.column).filter(is_telling);
-            hidden.extend(
-                telling.filter(|key| leads(*key) || met.len() > 1).map(|key| (key, !leads(key) || self.is_amount(key))),
-            );
+            let keys = window.tie_breakers.iter().map(|key| key.column);
+            let telling = keys.take_while(|key| !self.is_all_of(*key, &met)).filter(is_telling);
+            let is_inherited_id = |key: Column| {
+                window.order.is_empty()
+                    && !self.lineage.is_figure(key)
+                    && self.lineage.of([key]).iter().all(|it| self.uses.only_orders(it))
+            };
+            let is_amount = |key| if leads(key) { self.is_amount(key) } else { !is_inherited_id(key) };
+            let telling = telling.filter(|key| leads(*key) || met.len() > 1 || is_inherited_id(*key));
+            hidden.extend(telling.map(|key| (key, is_amount(key))));
         }
     }
 

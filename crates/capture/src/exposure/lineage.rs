@@ -108,6 +108,11 @@ impl<'a> Lineage<'a> {
         !self.of_one_row.contains(&column)
     }
 
+    /// Whether it is a total or a measure.
+    pub fn is_figure(&self, column: Column) -> bool {
+        self.is_total(column) || self.measures.contains(&column)
+    }
+
     /// Whether it has a sum in it, or a product of different columns, as a bill has. Nobody is known by such a value.
     pub fn is_measure(&self, value: &Expr) -> bool {
         match value {

@@ -21,6 +21,8 @@ pub(super) struct Link<'a> {
     pub is_equality: bool,
     /// Only a new row picks by it. To set it tells no more than arithmetic on any column does.
     pub is_amount: bool,
+    /// It only orders the result, to which rows may still be added.
+    pub is_last_order: bool,
 }
 
 /// All equalities, all comparisons of two tables, and whatever else decides which rows go together, in a condition, a grouping or an order.
@@ -34,9 +36,12 @@ pub(super) fn links<'a>(query: &'a Plan) -> BTreeSet<Link<'a>> {
     let mut search = Search { lineage, uses, reads_one_column, joined: vec![], links: BTreeSet::new() };
     operators.iter().for_each(|operator| search.take_in(operator));
     for (key, is_amount) in hidden_keys(&operators, lineage, uses) {
-        let with_itself = |own| Link { own, other: own, is_equality: false, is_amount };
+        let with_itself = |own| Link { own, other: own, is_equality: false, is_amount, is_last_order: false };
         search.links.extend(lineage.of([key]).into_iter().map(with_itself));
     }
+    let last_order = lineage.of(query.order().iter().map(|key| key.column).filter(|key| !lineage.is_figure(*key)));
+    let with_itself = |own| Link { own, other: own, is_equality: false, is_amount: false, is_last_order: true };
+    search.links.extend(last_order.into_iter().filter(|own| uses.only_orders(own)).map(with_itself));
     search.links
 }
 
@@ -82,6 +87,8 @@ impl<'a> Search<'_, 'a> {
         args.iter().for_each(|arg| self.look_into(arg, decides || *ty == Type::Bool, is_condition));
         match function {
             And | Or | Not | Case | Coalesce | Append | Concat => {}
+            // `IS TRUE` compares no more than its operand does.
+            Same if matches!(args[1], Expr::Literal(_, Type::Bool)) => {}
             // Not side by side, since `a - b = 0` joins too.
             _ if *ty == Type::Bool => {
                 for (one, other) in value.columns().iter().tuple_combinations() {
@@ -108,9 +115,8 @@ impl<'a> Search<'_, 'a> {
         }
         let rows = |own: &TableColumn| columns.map(|it| lineage.rows_of(*own, Columns::from_iter([it])));
         // `Same` pairs a subquery's outer rows with themselves.
-        let is_pairing = |own| {
-            *function == Function::Same && rows(own).iter().map(|it| it.is_disjoint(&lineage.summaries)).all_equal()
-        };
+        let kinds = |rows: &Columns| (rows.is_disjoint(&lineage.summaries), rows.is_subset(&lineage.summaries));
+        let is_pairing = |own| *function == Function::Same && rows(own).iter().map(kinds).all_equal();
         for (a, b) in ours.iter().cartesian_product(&theirs).filter(|(a, b)| a != b || !is_pairing(*a)) {
             if is_equality || is_condition || a.0 != b.0 {
                 self.link([*a, *b], is_equality, |_| false);
@@ -161,7 +167,7 @@ impl<'a> Search<'_, 'a> {
     }
 
     fn link(&mut self, [a, b]: [TableColumn<'a>; 2], is_equality: bool, is_amount: impl Fn(&TableColumn<'a>) -> bool) {
-        let link = |(own, other)| Link { own, other, is_equality, is_amount: is_amount(&own) };
+        let link = |(own, other)| Link { own, other, is_equality, is_amount: is_amount(&own), is_last_order: false };
         self.links.extend([(a, b), (b, a)].map(link));
     }
 }

@@ -49,14 +49,14 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
             );
             return Err(refusal(denied, column, hint));
         }
-        for Link { own: (table, position), other, is_amount, .. } in
+        for Link { own: (table, position), other, is_amount, is_last_order, .. } in
             Vec::from_iter(links.iter().filter(|it| it.own.0 == change.table))
         {
             let key = match &change.edit {
                 Edit::Update { set, .. } if !is_amount && set.iter().any(|(at, _)| at == position) => {
                     Some(declaration.tables[*table].columns[*position].name.as_str())
                 }
-                Edit::Insert { .. } => None,
+                Edit::Insert { .. } if !is_last_order => None,
                 _ => continue,
             };
             if let Some(column) = first_without_by(declaration, other.0, vec![other.1])
@@ -149,11 +149,11 @@ fn reads(expr: &Expr, position: usize) -> bool {
 pub fn lines_that_join(entry: &Entry) -> Result<Vec<(&str, &str)>> {
     let Some(capture) = Capture::of(entry)? else { return Ok(vec![]) };
     let (written, mut lines) = (CreateCapture::parse(&entry.origin().expect("it is a capture").over_tables)?, vec![]);
-    for Link { own: (table, position), other, is_amount, .. } in links(capture.query()) {
+    for Link { own: (table, position), other, is_amount, is_last_order, .. } in links(capture.query()) {
         let key = &capture.declaration.tables[table].columns[position].name;
         for class in capture.declaration.classes.iter().filter(|class| class.table == table) {
             let is_insert = class.action == Action::Insert;
-            if (is_insert || (!is_amount && class.settable().contains(&position)))
+            if ((is_insert && !is_last_order) || (!is_insert && !is_amount && class.settable().contains(&position)))
                 && written.names(table, (!is_insert).then_some(key))
             {
                 lines.push((class.text.as_str(), other.0));

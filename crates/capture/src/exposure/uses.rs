@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use algebra::Plan;
-use exact::{Column, Columns, Expr, Fold, Type};
+use exact::{Column, Columns, Expr, Fold, Function, Type};
 
 use super::lineage::{Lineage, TableColumn};
 
@@ -17,6 +17,8 @@ pub(super) struct Uses<'a> {
     pub stored_amounts: BTreeSet<TableColumn<'a>>,
     /// The tables' columns of which the result has some value, if only the least.
     pub stored_parts: BTreeSet<TableColumn<'a>>,
+    /// Those, and the tables' columns that decide something or have fractions.
+    stored_values: BTreeSet<TableColumn<'a>>,
 }
 
 impl<'a> Uses<'a> {
@@ -29,6 +31,9 @@ impl<'a> Uses<'a> {
                 let among = |all: &Columns| lineage.of(operator.defines().into_iter().filter(|it| all.contains(it)));
                 uses.stored_amounts.extend(among(&uses.amounts));
                 uses.stored_parts.extend(among(&reaching));
+                let has_fractions = |it: &Column| it.ty.is_float() || (it.ty.is_number() && !it.ty.is_integer());
+                let fractions = operator.defines().into_iter().filter(has_fractions).collect();
+                uses.stored_values.extend([&reaching, &uses.deciding, &fractions].into_iter().flat_map(among));
             }
             // A group's computed key is shown, and may be as coarse as `id / 1000`.
             if let Plan::Aggregate { keys, .. } = operator {
@@ -47,7 +52,8 @@ impl<'a> Uses<'a> {
                 let is_count = matches!(operator, Plan::Aggregate { aggregates, .. }
                     if aggregates.iter().any(|(own, it)| *own == column && it.fold == Fold::Count));
                 if reaching.contains(&column) && !is_count {
-                    let is_row_by_row = !matches!(operator, Plan::Aggregate { .. } | Plan::Window { .. });
+                    let is_row_by_row = !matches!(operator, Plan::Aggregate { .. } | Plan::Window { .. })
+                        || spells_a_key(operator, &value, lineage);
                     if (is_row_by_row && uses.amounts.contains(&column)) || lineage.is_measure(&Expr::Column(column)) {
                         uses.amounts.extend(untested.iter().copied());
                     }
@@ -57,6 +63,24 @@ impl<'a> Uses<'a> {
         }
         uses
     }
+
+    /// Whether a table's column has no other effect than to put rows in order, and is not plainly an amount.
+    pub fn only_orders(&self, column: &TableColumn<'a>) -> bool {
+        !self.stored_values.contains(column)
+    }
+}
+
+/// Whether it is a column that is not computed, and the rows are grouped by its canonical spelling. Any of a group's values shows all.
+fn spells_a_key(operator: &Plan, value: &Expr, lineage: &Lineage) -> bool {
+    let Plan::Aggregate { keys, .. } = operator else { return false };
+    let value = match value {
+        Expr::Call { function: Function::Spelled, args, .. } => &args[0],
+        value => value,
+    };
+    let mut definitions = keys.iter().filter_map(|key| lineage.definitions.get(key));
+    matches!(value, Expr::Column(column) if !lineage.definitions.contains_key(column))
+        && definitions
+            .any(|it| matches!(it, Expr::Call { function: Function::Canonical, args, .. } if args[0] == *value))
 }
 
 fn divide(value: &Expr, tested: &mut Columns, untested: &mut Columns) {
