@@ -1,6 +1,6 @@
 # `PURGE` still stops at a dropped column that only a `*` took, after an earlier change of columns
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the later fixes to dates, views and loads
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the later fixes to dates, views and loads
 
 **Cause.** `by_ids` (`capture/src/build/refresh.rs`) takes a column for needed if the stored text has its name. That text has the lists that were put in for the `*`.
 
-**Fix.** [The first](purge_stops_at_a_view_that_cascade_spares.md) covers only a table's first change. No other was tried.
+**Fix.** Only the binder decides, whatever names the text has. Wherever the table is read, the lost column keeps its name, so that this cannot pass to a query further out.
 
-**Test.** `bugs/open/refused/purge_still_stops_at_a_column_that_only_a_star_took.py`.
+**Test.** `golden/drop_column_cascades.slt`.
 
 **Cost.** None.

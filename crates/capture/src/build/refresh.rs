@@ -95,7 +95,7 @@ async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> 
     let has_column = |table: &str, column: &str| {
         origin.tables.iter().any(|pinned| pinned.name == table && pinned.column_ids().any(|it| it.0 == column))
     };
-    let (mut tables, mut narrowed, mut lost) = (Scope::default(), vec![], None);
+    let (mut tables, mut narrowed, mut lost) = (Scope::default(), vec![], vec![]);
     for pinned in &origin.tables {
         let name = &pinned.name;
         let now =
@@ -104,20 +104,15 @@ async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> 
         let captured = Binding::new(name, pinned.id, pinned.column_ids(), text, &mentions, &has_column).columns;
         let used = || captured.iter().filter(|column| column.is_used);
         let is_kept = |column: &&BoundColumn| now.entry.column_ids().any(|(_, id)| id == column.id);
-        for column in used().filter(|column| !is_kept(column)) {
-            let error = gone(format!("column \"{}\" of \"{name}\"", column.name));
-            if written.contains(&column.name) {
-                return Err(error);
-            }
-            lost.get_or_insert(error);
-        }
+        let has_lost = !used().all(|column| is_kept(&column));
+        lost.extend(used().filter(|column| !is_kept(column)).map(|column| (name, column.name.clone())));
         // What takes columns without naming them must not get others.
         if !pinned.column_ids().eq(now.entry.column_ids()) {
             let mut item = with_columns(
                 used().filter(is_kept).map(|column| (&*column.name, &*column.name)),
                 &quote_with_schema(name),
             );
-            if !used().all(|column| is_kept(&column)) {
+            if has_lost {
                 let columns = used().map(|column| (column.name.clone(), None)).collect();
                 item = AsStored {
                     holder: (Kind::View, name.clone()),
@@ -127,7 +122,9 @@ async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> 
                 }
                 .around(&item);
             }
-            let taking = mentions.iter().filter(|mention| mention.name == *name && mention.columns_taken > 0);
+            // A lost column keeps its name, or that would pass to a query further out.
+            let takes = |mention: &Mention| mention.columns_taken > 0 || (has_lost && mention.is_read());
+            let taking = mentions.iter().filter(|mention| mention.name == *name && takes(mention));
             narrowed.extend(taking.map(|mention| (mention.clone(), mention.replaced_by(item.clone()))));
         }
         tables.stored.insert(name.clone(), now);
@@ -135,9 +132,10 @@ async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> 
     check_views_still_fit(call, origin, &tables).await?;
     narrowed.sort_by_key(|(mention, _)| mention.position());
     let create = CreateCapture::parse(&Rewritten::new(text, narrowed).text)?;
-    // Only the binder can tell whether the result needs a column that a `*` has taken.
+    // Only the binder can tell whether the result needs a lost column. One that the text names is the likeliest.
+    let lost = lost.into_iter().min_by_key(|(_, column)| !written.contains(column));
     match lost.filter(|_| bind(&with_arguments(call, origin), &tables, &create, &now(call)).is_err()) {
-        Some(error) => Err(error),
+        Some((table, column)) => Err(gone(format!("column \"{column}\" of \"{table}\""))),
         None => Ok((create, tables)),
     }
 }
