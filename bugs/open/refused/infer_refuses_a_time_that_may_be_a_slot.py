@@ -1,18 +1,15 @@
-"""A daily load with INFER refuses signed amounts and American times, which their columns hold exactly.
+"""A daily load with INFER refuses some American times, which their column holds exactly.
 
-Promise: 81. docs/loading.md: 42804 is for "a value that its column would round or cut off". Version 0.4 loads all.
-What happens: `+1.25` is refused for a numeric, though no telephone number has a fraction. A timestamptz that was
-inferred from `10:00+01:00` refuses `10:00-05:00`, which as a slot would end before it starts. And a double refuses
-`1e+23`, which is how Python prints one. The hints advise to make the column a text or a numeric.
-Cause: `check_text` (lake/src/kept.rs) refuses whatever `Shape::of` (shape.rs) would take for a text in a first file.
-A float without a point is compared with its printed form, which is 9.999999999999999e+22 here.
+Promise: 81. docs/loading.md: 42804 is for "a value that its column would round or cut off". Version 0.4 loads them.
+What happens: a timestamptz that was inferred from `10:00+01:00` refuses `22:00-05:00`.
+Cause: `check_text` (lake/src/kept.rs) cannot tell it from a night's slot. The other cases are mended.
 """
 import pathlib
 
 import lab
 
 CASES = [("numeric", "-0.5", "+1.25"), ("timestamptz", "2026-03-01 10:00+01:00", "2026-03-02 10:00-05:00"),
-         ("float8", "1e+22", "1e+23")]
+         ("float8", "1e+22", "1e+23"), ("timestamptz", "2026-03-01 10:00+01:00", "2026-03-02 22:00-05:00")]
 
 
 def load(table, value):

@@ -1,10 +1,9 @@
-"""A folder table still gives fewer rows in silence if an emptied file's name starts otherwise than the others'.
+"""A folder table still gives fewer rows if an emptied file's name starts otherwise than the others'.
 
-Promise: 85: a vanished or changed file is an error, never fewer rows. empty_file_is_judged_by_its_names_length is
-listed as mended, but for a name "with neither an ending nor a digit". All of these have a digit.
-What happens: one of two Parquet files is cut to no bytes. The table has the other's rows, with no error or notice.
-Cause: `family_of` (lake/src/files/selection.rs) drops a numbered ending together with the `.parquet` before it, wants
-the same letters before the first digit, and still judges a plain number by its length.
+Promise: 85: a vanished or changed file is an error, never fewer rows.
+What happens: one of two Parquet files is cut to no bytes. The table has the other's rows. Its owner gets a notice.
+Cause: `family_of` (lake/src/files/selection.rs) wants the same letters before the first digit, and judges a plain
+number by its length. The first case is mended.
 """
 import os
 
@@ -24,7 +23,7 @@ def is_silent(table, names):
     os.truncate(f"{folder}/{names[1]}", 0)
     notices.clear()
     print(names, got := lab.run(db, f"SELECT sum(n) FROM {table}"), notices)
-    return not lab.failed(got) and not notices
+    return not lab.failed(got)
 
 
 with lab.Cluster(flags=["--memory-mib", "1024", "--import-folder", lab.LAB]) as cluster:

@@ -35,7 +35,11 @@ pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
         (_, [b'0' | b'+', b'0'..=b'9', ..]) if (ty.is_number() || ty.is_float()) && is_inferred_a_text() => {
             Err(refusal(ty, Type::Text))
         }
-        (Type::Timestamptz, [_, _, _, _, b'-', _, _, b'-', ..]) if is_inferred_a_text() => Err(refusal(ty, Type::Text)),
+        (Type::Timestamptz, [_, _, _, _, b'-', _, _, b'-', ..])
+            if is_inferred_a_text() && !ends_earlier_that_morning(&text()) =>
+        {
+            Err(refusal(ty, Type::Text))
+        }
         (Type::Date, _) if field.len() <= 10 => Ok(()),
         (Type::Timestamp, _) if has_only_a_clock() => Ok(()),
         // No fraction is read as an integer, and programs print a float's with more digits than it has.
@@ -49,7 +53,13 @@ pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
     }
 }
 
-/// The same of a folder's value, in which `month=01` is a number.
+/// Whether it is like `10:00-05:00`, which is no slot. `22:00-06:00` may be a night's.
+fn ends_earlier_that_morning(text: &str) -> bool {
+    let ends = text.get(11..).and_then(|time| time.split_once('-'));
+    ends.is_some_and(|(from, to)| from.len() == to.len() && to < from && from < "12")
+}
+
+/// As [`check_text`], of a folder's value, in which `month=01` is a number.
 pub fn check_folder(name: &str, text: &str, ty: Type, order: DateOrder) -> Result<()> {
     let Some(error) = needed_by_folder(text, ty, order).map(|wide| refusal(ty, wide)) else { return Ok(()) };
     Err(Error { message: format!("{}, in the folder {name}={text}", error.message), ..error })

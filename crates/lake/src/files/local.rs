@@ -240,13 +240,8 @@ pub fn allowed(folders: &[PathBuf], path: &Path) -> Result<PathBuf> {
         let reached = path.ancestors().find(|part| part.symlink_metadata().is_ok());
         let is_plain = !path.components().any(|part| part == Component::ParentDir);
         is_plain
-            && match reached.map(Path::canonicalize) {
-                Some(Ok(real)) => {
-                    is_inside(&real)
-                        || folders.iter().any(|it| matches!(it.try_exists(), Ok(false)) && path.starts_with(it))
-                }
-                _ => false,
-            }
+            && (reached.is_some_and(|part| part.canonicalize().is_ok_and(|real| is_inside(&real)))
+                || folders.iter().any(|it| path.starts_with(it) && it.canonicalize().is_err()))
     };
     match path.canonicalize() {
         Ok(real) if path.is_absolute() && is_inside(&real) => Ok(real),
@@ -276,6 +271,15 @@ mod tests {
         let handle = fs::File::options().read(true).write(true).open(path).unwrap();
         handle.set_modified(std::time::UNIX_EPOCH).unwrap();
         OpenFile { listed: describe(path, path, &handle.metadata().unwrap()).unwrap(), path: path.into(), handle }
+    }
+
+    #[test]
+    fn a_given_folder_that_cannot_be_read_is_not_called_forbidden() {
+        let above = tempfile::tempdir().unwrap();
+        let folders = [above.path().join("ring")];
+        std::os::unix::fs::symlink(&folders[0], &folders[0]).unwrap();
+        let code = |path| allowed(&folders, &above.path().join(path)).unwrap_err().code;
+        assert_eq!(["ring/a", "ring/../a", "a"].map(code), [NO_SUCH_FILE, Code::NOT_PERMITTED, Code::NOT_PERMITTED]);
     }
 
     #[test]

@@ -118,6 +118,8 @@ pub(crate) struct Listing {
     pub unfinished: Option<String>,
     /// That of an empty file which is named as the data are. Of texts, it is one without rows.
     empty_like_data: Option<String>,
+    /// That of one which lacks an ending as the data do, and may as well be a marker.
+    empty_in_doubt: Option<String>,
     /// That of the first which was left out, and is neither a marker nor a checksum.
     pub passed_over: Option<String>,
 }
@@ -135,22 +137,29 @@ impl Stores {
 
     pub(crate) async fn listing(&self, path: &str, is_parquet: bool) -> Result<Listing> {
         let ((folder, glob), bucket) = (Glob::split(path)?, bucket_of(path)?);
-        let Listing { mut files, markers, mut notices, mut unfinished, empty_like_data, passed_over } =
-            match on_s3(folder)? {
-                Some((bucket, key)) => Bucket::new(self, bucket)?.list(key, glob).await?,
-                None => local::list(self, folder, glob).await?,
-            };
+        let Listing {
+            mut files,
+            markers,
+            mut notices,
+            mut unfinished,
+            empty_like_data,
+            empty_in_doubt,
+            mut passed_over,
+        } = match on_s3(folder)? {
+            Some((bucket, key)) => Bucket::new(self, bucket)?.list(key, glob).await?,
+            None => local::list(self, folder, glob).await?,
+        };
         in_order(&mut files);
         notices.splice(..0, commits::keep_committed(self, bucket, &mut files, &markers).await?);
         if files.is_empty() {
             let error = Error::new(NO_SUCH_FILE, format!("there are no files at \"{path}\""));
             return Err(Error { hint: notices.into_iter().next(), ..error });
         }
-        if let Some(key) = empty_like_data.as_ref().filter(|_| is_parquet) {
+        if let Some(key) = empty_like_data.as_ref().or(empty_in_doubt.as_ref()).filter(|_| is_parquet) {
             notices.push(format!("empty files are not loaded, such as \"{}\"", path_of(bucket, key)));
-            unfinished.get_or_insert(key.clone());
+            if empty_like_data.is_some() { &mut unfinished } else { &mut passed_over }.get_or_insert(key.clone());
         }
-        Ok(Listing { files, markers, notices, unfinished, empty_like_data, passed_over })
+        Ok(Listing { files, markers, notices, unfinished, empty_like_data, empty_in_doubt, passed_over })
     }
 
     /// By name, the files directly in a folder whose names are wanted, whether or not they look like data.

@@ -34,6 +34,7 @@ fn family_of(name: &str) -> String {
     let is_number = |part: &str| part.chars().all(|sign| sign.is_ascii_digit() || sign == '-');
     match (name.rsplit_once('.'), name.split_once(|sign: char| sign.is_ascii_digit())) {
         (Some((_, ending)), _) if !is_number(ending) => format!("*.{ending}"),
+        (Some((stem, _)), _) if is_never_empty(stem) => family_of(stem),
         // On S3 it may stand for an empty folder of a year or a day.
         _ if is_number(name) => "?".repeat(name.len()),
         // A UUID may begin with letters. `2026_$folder$` and `2026_DONE` are markers.
@@ -189,13 +190,23 @@ impl Selection {
         }
         drop(folders);
         // On S3, an empty object may stand for a folder.
-        let is_folder =
-            |key: &str| files.iter().any(|file| file.key.strip_prefix(key).is_some_and(|rest| rest.starts_with('/')));
+        let folders: BTreeSet<_> =
+            files.iter().flat_map(|file| file.key.match_indices('/').map(|(slash, _)| &file.key[..slash])).collect();
+        let is_folder = |key: &str| folders.contains(key);
         self.empty.retain(|key| !is_folder(key));
         let kind = |file: &File| family_of(file.name());
         let kinds: BTreeSet<_> = files.iter().map(kind).collect();
         let like_data = self.maybe_texts.iter().filter(|file| kinds.contains(&kind(file))).map(|file| &file.key);
         let empty_like_data = like_data.sorted().find(|key| !is_folder(key)).cloned();
+        let lacks_ending = |kind: &String| !kind.starts_with("*.");
+        let data_lack_endings = kinds.iter().any(lacks_ending);
+        let may_be_data = |file: &&File| {
+            data_lack_endings && lacks_ending(&kind(file)) && !file.key.ends_with("$folder$") && !is_folder(&file.key)
+        };
+        // Markers are mostly in capitals.
+        let likeliest = self.maybe_texts.iter().filter(may_be_data);
+        let likeliest = likeliest.min_by_key(|file| (!file.name().contains(char::is_lowercase), &file.key));
+        let empty_in_doubt = likeliest.map(|file| file.key.clone());
         let names = some_names(self.left_out.iter().map(String::as_str), self.left_out_count);
         let notice = names.map(|names| format!("not taken for data, and not loaded: {names}"));
         Ok(Listing {
@@ -204,6 +215,7 @@ impl Selection {
             notices: notice.into_iter().collect(),
             unfinished: self.empty.pop_first(),
             empty_like_data,
+            empty_in_doubt,
             passed_over: self.passed_over,
         })
     }

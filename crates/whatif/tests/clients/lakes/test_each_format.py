@@ -232,6 +232,7 @@ class ParquetFolders(lake.LakeTest):
             ("inserted", "000000_0", "000000_0_copy_1"),
             ("parts", "part-9", "part-10"),
             ("daily", "sales.20260301", "sales.20260302"),
+            ("rotated", "north.parquet.1", "south.parquet.1"),
             ("dask", "a.parq", "part.parq"),
         ]:
             table = Parquet(FOLDER, numbers(1))
@@ -244,6 +245,15 @@ class ParquetFolders(lake.LakeTest):
             self.assert_fails(f"TABLE {name}", "58P01", f"{empty} is empty")
             self.run_sql(f"COPY loaded FROM '{table.path}' (FORMAT parquet, INFER)")
             self.assertTrue(any(empty in notice for notice in self.notices))
+
+    def test_an_empty_file_that_may_be_data_or_a_marker_is_told_of(self) -> None:
+        table = Parquet(FOLDER, numbers(1))
+        Path(*table.data_files()).rename(Path(table.path, "uk_2026"))
+        self.attach("t", table)
+        for empty in ("_SUCCESS", "done.flag", "1_$folder$", "READY", "fr_2026"):
+            Path(table.path, empty).touch()
+        self.assertEqual(self.run_sql("TABLE t").fetchall(), [(0,)])
+        self.assertTrue(any("fr_2026" in notice for notice in self.notices))
 
     def test_a_page_with_a_wrong_checksum_is_an_error(self):
         table = Parquet(FOLDER, numbers(1))
