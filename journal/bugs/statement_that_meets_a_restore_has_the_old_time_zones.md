@@ -1,6 +1,6 @@
 # A statement that begins just as a `RESTORE` commits has the old time zones
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the later fixes to dates, views and loads
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the later fixes to dates, views and loads
 
 **Cause.** `Session::call` heeds the edition before the statement's snapshot is taken, which may be the first news of the restore.
 
-**Fix.** None was tried. Giving the new cluster the old one's `--time-zones` avoids it.
+**Fix.** A transaction heeds the edition again after each name that it looks up.
 
-**Test.** `bugs/open/wrong/statement_that_meets_a_restore_has_the_old_time_zones.py`.
+**Test.** `a_transaction_is_held_to_the_edition_that_its_snapshot_brings` in `tables/src/time_zones.rs`.
 
-**Cost.** None.
+**Cost.** A look into memory for each name.

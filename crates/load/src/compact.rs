@@ -125,11 +125,13 @@ impl Question for SameRuns {
     type Finding = Vec<NumberedFile>;
 
     fn answer(&self, mut files: Vec<Vec<NumberedFile>>) -> Vec<Vec<NumberedFile>> {
-        let files = &mut files[0];
-        let shard = files.first().map(|(_, file)| file.shard());
+        let shard = files[0].first().map(|(_, file)| file.shard());
+        // Identical segments let a run be found at another place. It leaves a gap, which no other run may span.
+        let mut files = Vec::from_iter(files.swap_remove(0).into_iter().map(Some));
         let take = |run: &Vec<File>| {
-            let start = files.windows(run.len()).position(|window| window.iter().map(|(_, file)| file).eq(run))?;
-            Some(files.drain(start..start + run.len()).collect())
+            let start =
+                files.windows(run.len()).position(|window| window.iter().flatten().map(|(_, file)| file).eq(run))?;
+            Some(files[start..start + run.len()].iter_mut().filter_map(Option::take).collect())
         };
         self.0.iter().filter(|run| Some(run[0].shard()) == shard).filter_map(take).collect()
     }
@@ -238,5 +240,43 @@ impl Request for Compaction {
 
     async fn resolve(self, loader: Loader) -> Result<Arc<dyn AnyTask>> {
         Ok(JobTask::new(loader, self))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tables::{FileNumber, decode, encode};
+
+    use super::*;
+
+    #[derive(Serialize)]
+    struct SegmentId {
+        owner: u64,
+        tag: u32,
+        bytes: u64,
+        hash: bytes::Bytes,
+    }
+
+    /// Equal letters are identical segments.
+    fn files(letters: &str) -> Vec<File> {
+        let file = |letter| File {
+            segment: decode(&encode(&SegmentId { owner: 1, tag: 0, bytes: 1, hash: vec![letter; 32].into() })).unwrap(),
+            rows: 1,
+            mask: Mask::default(),
+            layer: 0,
+            partition: Value::Null,
+            columns: Arc::default(),
+            has_own_bounds: true,
+            constants: vec![],
+            decoded_bytes: None,
+        };
+        letters.bytes().map(file).collect()
+    }
+
+    #[test]
+    fn a_run_is_not_found_around_another() {
+        let now = (0..).map(FileNumber).zip(files("abaaab")).collect();
+        let found = SameRuns(vec![files("b"), files("aa")]).answer(vec![now]);
+        assert_eq!(Vec::from_iter(found.concat().iter().map(|(number, _)| number.0)), [1, 2, 3]);
     }
 }

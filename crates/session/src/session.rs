@@ -640,7 +640,7 @@ impl Session {
     }
 
     fn call(&self, settings: Arc<Settings>, arguments: &[Argument], notices: &Notices) -> Call {
-        crate::time_zones::heed(&self.dataflow.cluster);
+        tables::heed_time_zones(&self.dataflow.cluster);
         Call {
             dates: language::Dates::default(),
             editions: Arc::default(),

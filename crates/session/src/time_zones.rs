@@ -9,18 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use cluster::Cluster;
 use exact::{Result, ZoneEdition};
-use load::backup::TIME_ZONES as KEY;
-use parking_lot::Mutex;
-use tables::{decode, encode, from_cluster, to_cluster};
+use tables::{TIME_ZONES as KEY, decode, encode, from_cluster, heed_time_zones, to_cluster};
 
 /// No node has an earlier edition, so the catalog need not note this one.
 const FIRST_VERSION: &str = "2026f";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Nodes that bring a new edition together spread their writes over this much time for each node. The first spares the rest.
 const SPREAD_PER_NODE: Duration = Duration::from_millis(500);
-
-/// The edition that this process has last been held to.
-static HEEDED: Mutex<Option<Bytes>> = Mutex::new(None);
 
 pub(crate) async fn keep_agreeing(cluster: Cluster) {
     let agree = async {
@@ -38,7 +33,7 @@ pub(crate) async fn keep_agreeing(cluster: Cluster) {
 }
 
 async fn look(cluster: &Cluster) -> Result<()> {
-    heed(cluster);
+    heed_time_zones(cluster);
     if !is_earlier_than_ours(cluster.known_value(KEY).as_ref())? {
         return Ok(());
     }
@@ -49,22 +44,6 @@ async fn look(cluster: &Cluster) -> Result<()> {
         Ok(if is_earlier_than_ours(noted).map_err(to_cluster)? { Some(ours.clone()) } else { noted.cloned() })
     };
     cluster.update_value(KEY, None, later).await.map_err(from_cluster)
-}
-
-/// Holds this node to the edition that it has heard of. Each statement does that too, since a restore brings an edition together
-/// with what depends on it. No I/O.
-pub(crate) fn heed(cluster: &Cluster) {
-    let Some(noted) = cluster.known_value(KEY) else { return };
-    let mut heeded = HEEDED.lock();
-    if heeded.replace(noted.clone()).is_some_and(|before| before == noted) {
-        return;
-    }
-    let ours = ZoneEdition::our_version();
-    let Some(edition) = decode::<ZoneEdition>(&noted).ok().filter(|it| *it.version >= *ours) else { return };
-    let (zones, latest) = (edition.enforce(), edition.version);
-    if !zones.is_empty() {
-        tracing::warn!(?zones, ours, latest, "this node refuses these time zones until --time-zones has the latest");
-    }
 }
 
 fn is_earlier_than_ours(noted: Option<&Bytes>) -> Result<bool> {

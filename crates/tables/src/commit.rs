@@ -112,7 +112,10 @@ impl Transaction {
     }
 
     async fn commit_to_cluster(&self, state: State, statement: &dyn Committing) -> Result<Written> {
-        let State { mut changes, mut staged, removed } = state;
+        let State { mut changes, mut staged, removed, searched } = state;
+        for table in changes.values_mut().flatten().filter(|entry| searched.contains(&entry.id)) {
+            *table = Arc::new(table.remembering(&[], true));
+        }
         if changes.is_empty() {
             return Ok(Written::new());
         }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::conflict;
 use crate::entry::{Body, Entry};
 use crate::records::Version;
+use crate::transaction::Transaction;
 use crate::version::NewFiles;
 
 /// By a hash of each file's address, since every node holds them all.
@@ -89,6 +90,13 @@ impl Version {
         }
         let loaded = self.loaded.with(appended().map(|(address, stamp)| (*address, *stamp)));
         Ok(Version { loaded, loaded_changes: LoadedChanges { loads: own.loads + loads, ..own }, ..self.clone() })
+    }
+}
+
+impl Transaction {
+    /// A load that finds no new rows writes nothing. But any other write to its table then relies on the record too.
+    pub fn note_search_for_new_files(&self, table: &Entry) {
+        self.state.lock().searched.insert(table.id);
     }
 }
 

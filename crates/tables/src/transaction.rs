@@ -62,6 +62,8 @@ pub(crate) struct State {
     /// Some may belong to no entry any more.
     pub staged: Vec<Staged>,
     pub removed: Removed,
+    /// The tables for which it has looked for new files.
+    pub searched: BTreeSet<crate::Id>,
 }
 
 /// The entries that a transaction has changed and then taken off their names, as it had left them.
@@ -292,7 +294,9 @@ impl Transaction {
                 .get(name)
                 .map(|entry| Found { entry: entry.clone(), snapshot: None }));
         }
-        if is_pin(name) { Ok(None) } else { Found::among(&self.snapshot().await?, name).await }
+        let found = if is_pin(name) { None } else { Found::among(&self.snapshot().await?, name).await? };
+        crate::heed_time_zones(&self.cluster);
+        Ok(found)
     }
 
     /// Notes that the transaction's outcome depends on the rows or the text that a name stands for.

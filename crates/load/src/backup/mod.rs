@@ -23,7 +23,9 @@ use cluster::{Change, Cluster, Link, List, Move, Names, Staged, Tree, Write, Wri
 use exact::{Error, Result, Type, Value, ZoneEdition};
 use language::Field;
 use statement::{Call, Rows};
-use tables::{Entry, Found, Kind, Listing, Note, Purge, UNFINISHED_RESTORE, decode, encode, from_cluster, spoken_name};
+use tables::{
+    Entry, Found, Kind, Listing, Note, Purge, TIME_ZONES, UNFINISHED_RESTORE, decode, encode, from_cluster, spoken_name,
+};
 
 use self::archive::{Archive, Backup, Content, before_any_backup};
 pub(crate) use self::reshard::Reshard;
@@ -33,8 +35,6 @@ use crate::loader::Loader;
 
 /// The value that has the instant of the latest backup.
 const LAST_BACKUP: &str = "last_backup";
-/// The value that has the latest edition of the time zones' rules.
-pub const TIME_ZONES: &str = "time_zones";
 /// The values that each cluster has for itself. With the first, whoever restores can still sign in.
 const OWN_VALUES: [&str; 4] = ["user/whatif", TIME_ZONES, LAST_BACKUP, Names::LAST_RESTORE];
 /// How often a backup goes over its files, of which the last time must find them all.

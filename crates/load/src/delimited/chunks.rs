@@ -51,7 +51,8 @@ impl Splitter {
             splitter.fill().await?;
         }
         splitter.dialect.take_line_end_of(&splitter.pending);
-        let has_feeds = splitter.dialect.line_end == b'\n' && splitter.pending.contains(&b'\n');
+        let has_feeds =
+            splitter.dialect.line_end == b'\n' && splitter.dialect.last_record_end(&splitter.pending).is_some();
         if let Some(line) = last_lone_return.filter(|_| has_feeds) {
             let message = format!("line {line} has a carriage return, which ends no line among the rows");
             return Err(Error::new(Code::BAD_COPY, message).with_hint("Remove it, so that SKIP can count the lines."));

@@ -15,6 +15,7 @@ impl Files {
         let loaded = &table.version().expect("it is a table").loaded;
         if reload != Reload::All {
             self.keep_each_once(call);
+            call.transaction.note_search_for_new_files(table);
         }
         let (listed, mut chosen) = (self.files.len(), vec![]);
         for file in std::mem::take(&mut self.files) {

@@ -424,3 +424,21 @@ async fn nothing_that_was_begun_before_a_restore_is_merged_with_what_that_brings
     assert_eq!(overlapped(&node, client(&node), "REFRESH CAPTURE s.c", &restore).await.0, ["done"; 2]);
     assert_eq!(ann.run("TABLE s.c").await, "7");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_beside_a_load_that_finds_no_new_file_conflicts_with_a_truncate() {
+    let node = Node::start().await;
+    let (mut ann, mut bob) = (client(&node), client(&node));
+    std::fs::write(node.import("monday.csv"), "monday").unwrap();
+    let new = format!("COPY t FROM '{}' (FORMAT csv, NEW_FILES)", node.import("").display());
+    let insert = "INSERT INTO t VALUES ('sunday')";
+    for both in [format!("{new}; {insert}"), format!("{insert}; {new}")] {
+        for (block, between, end) in
+            [(&*both, "TRUNCATE t", "40001"), ("TRUNCATE t", &both, "40001"), (&both, &both, "done")]
+        {
+            ann.run(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t (day text); {new}; BEGIN; {block}")).await;
+            bob.run(&format!("BEGIN; {between}; COMMIT")).await;
+            assert_eq!(outcome(&mut ann, "COMMIT").await, end, "{between} during {block}");
+        }
+    }
+}

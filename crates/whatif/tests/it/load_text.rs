@@ -169,3 +169,10 @@ fn a_skipped_title_says_nothing_of_how_the_rows_end() {
         }
     }
 }
+
+#[test]
+fn a_quoted_line_feed_says_nothing_of_how_the_rows_end() {
+    let mut node = Loading::start("note text");
+    node.write("file", "Notes\r\"one\ntwo\"");
+    assert_eq!(node.run("COPY t FROM '~/file' (FORMAT csv, SKIP 1); SELECT length(note) FROM t"), "7");
+}
