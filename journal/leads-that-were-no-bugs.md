@@ -6,6 +6,8 @@
 | A sweep of 20,000 points is refused on 512 MiB | It did not repeat in ten sweeps: in one plan and point by point, with two axes, an axis from a query, draws, a million rows in `FROM`, and 100,000 points. |
 | `ROLLBACK AND CHAIN` after a failure keeps `READ ONLY` and the isolation level | PostgreSQL's manual promises that. Version 15.18 does so too if the failed block had a savepoint or was itself chained, and otherwise falls back to a writable `READ COMMITTED`. We do not copy that. |
 | Once Delta has widened a float to a double, 0.1 is 0.1 as a partition's value, and 0.10000000149 in a file | deltalake 1.8.0 reads the same two values. |
+| On an empty table, `TRUNCATE; COPY` and `DELETE; COPY` both commit | They do, in either order. The `DELETE` changes no row, so that is snapshot isolation. Under `SERIALIZABLE` the second gets `40001`, in either order. |
+| `INFER` of a `real` beside integers gives 0.10000000149, and an external table 0.1 | The first column is a `float8`, to which the `real` is widened exactly, and the second a `numeric`. Cast to `real`, both are the file's value. |
 
 These were tried too:
 

@@ -7,12 +7,8 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - Under `DateStyle DMY`, `SET $s = '01/04/2026'` for a text parameter that the capture casts has the month first, as has an `UPDATE` of such a column. Version 0.4 refused both. A subquery with the alias `"stored SQL"` escapes the check of dates.
 - `U&'\0000fence'` is taken for a text of six characters, though no text may have a NUL. That one spells [the mark of a fence](bugs/text_that_spells_a_fences_mark_becomes_null.md).
 - `sum(DISTINCT x) + count(*)` gets a total in the workbench, since any sum plus a statistic passes for a bill.
-- Under `SET ROLE ann`, a session can still change the password of the user who signed in. PostgreSQL goes by the current role.
-- Two pairs of transactions commit with no serial outcome: `TRUNCATE` beside an insert with a `NEW_FILES` load that finds nothing; and on an empty table, `TRUNCATE; COPY` beside `DELETE; COPY`.
 - The workbench's upload may merge the rows of a CSV with unescaped quotes. Its test that a filter's rows can be followed counts as passed if it fails, or while it is stale.
-- `INFER` of a `real` beside integers gives 0.10000000149, where an external table gives 0.1.
-- An error of the disk on an import, export or backup path can be `42501`. One of encoding names no line, unless the file is in UTF-8.
-- `SameRuns` (`load/src/compact.rs`) may find a run at another place, where one write has made identical segments.
+- An error of encoding names no line, unless the file is in UTF-8.
 - `Relation::select` may be wrong to drop a split key that is NULL.
 
 ## Could hang or starve
@@ -27,9 +23,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be refused
 
 - A schedule, once a view with a harmless `*` is made again after `ADD COLUMN`, as dbt does.
-- With `SKIP 1`, a file of CR lines whose only row has a quoted LF.
 - A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
-- `has_table_privilege('public', …)`, with `42704`.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
 - Two large `LIMIT`s in a `UNION ALL` got `53200` at times, on 256 MiB.
 - A sort under a `LIMIT` of up to 100,000 keeps its rows in a heap, which cannot spill. 90,000 rows of 200 bytes got `53200` in a test's node of 48 MiB.

@@ -11,6 +11,7 @@ A second `ALTER TABLE` had committed between its `Describe` and its `Execute`, w
 
 **A fix** would keep the snapshot of a `Describe` until the `Sync`. But a lone write must still be tried again after a conflict, which no statement of a block is.
 And a driver may prepare with a `Flush`, and execute much later. It would then miss writes that were acknowledged meanwhile, which is worse than the error.
-So would it if that snapshot were used only once the columns have changed, and an idle driver's snapshot would keep purged files. PostgreSQL avoids both by a lock. No fix was built.
+So would it if that snapshot were used only once the columns have changed, and an idle driver's snapshot would keep purged files. PostgreSQL avoids both by a lock.
+To give the new rows under the described columns would hide an added column from a `*`, and cannot serve a dropped one. No fix was built.
 
 **Test.** `bugs/open/refused/pipeline_is_described_at_another_snapshot.py`.

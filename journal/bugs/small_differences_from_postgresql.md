@@ -21,5 +21,6 @@ Found by: a developer
 The fuzzer met the long default too, as `22003` at seed 11410025. At 11400816, which is not in the script, a cast fails beside a condition that is never true.
 
 **What was tried.** No fix was built. The first would need the clock held in every statement, which changes the plans that captures have stored.
+To follow PostgreSQL in the first two and the last would fail statements that version 0.4 answers. The long default would need another stored form.
 
 **Test.** `bugs/open/refused/small_differences_from_postgresql.py`.

@@ -277,6 +277,8 @@ CREATE FUNCTION pg_size_pretty(bytes numeric) RETURNS text RETURN CASE
 
 -- A parameter of one of these types takes an id, or else a name just as it is: not folded, and never read as a number.
 CREATE FUNCTION regrole_named(wanted name) RETURNS regrole RETURN quote_ident(wanted)::regrole;
+CREATE FUNCTION grantee_named(wanted name) RETURNS regrole RETURN
+  CASE WHEN wanted = 'public' THEN 0::oid ELSE regrole_named(wanted)::oid END;
 -- The temporary schema is 0 until it is made.
 CREATE FUNCTION regnamespace_named(wanted text) RETURNS regnamespace RETURN
   coalesce((SELECT id FROM given.schemas WHERE name = wanted), CASE WHEN wanted = 'pg_temp' THEN 0 END);
@@ -298,7 +300,8 @@ CREATE FUNCTION has_schema_privilege(who regrole, wanted regnamespace, privilege
 CREATE FUNCTION has_schema_privilege(wanted regnamespace, privileges text) RETURNS bool RETURN
   has_schema_privilege(current_role_id(), wanted, privileges);
 CREATE FUNCTION has_database_privilege(who regrole, wanted text, privileges text) RETURNS bool RETURN (
-  SELECT is_administrator OR privileges ~* '(^|,) *(connect|temp|temporary) *(,|$)' FROM given.roles WHERE id = who);
+  SELECT (is_administrator AND id = who) OR privileges ~* '(^|,) *(connect|temp|temporary) *(,|$)'
+  FROM given.roles WHERE id = who OR who = 0 LIMIT 1);
 CREATE FUNCTION has_database_privilege(wanted text, privileges text) RETURNS bool RETURN
   has_database_privilege(current_role_id(), wanted, privileges);
 CREATE FUNCTION pg_has_role(who regrole, wanted regrole, privileges text) RETURNS bool RETURN

@@ -270,7 +270,8 @@ impl Conversation {
         self.session.assume_role().await?;
         self.session.commit_early().await?;
         let may_administer = self.session.current_user().is_administrator();
-        Ok(Actor { signed_in: self.session.user().reference(), may_administer })
+        let signed_in = self.session.user().reference();
+        Ok(Actor { has_own_role: self.session.current_user().is(&signed_in), signed_in, may_administer })
     }
 
     /// The cluster, with the session's bound on the wait for its catalog.

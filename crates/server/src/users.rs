@@ -203,12 +203,15 @@ pub struct Actor {
     pub signed_in: RoleRef,
     /// False if `SET ROLE` has put an administrator's rights aside.
     pub may_administer: bool,
+    /// False if `SET ROLE` has named another.
+    pub has_own_role: bool,
 }
 
 /// An actor's rights, by the account that the change relies on.
 pub struct Standing {
     pub user: User,
     pub member_of: Vec<Membership>,
+    has_own_role: bool,
 }
 
 impl Actor {
@@ -221,7 +224,8 @@ impl Actor {
             Some(own) if own.can_sign_in => (own.identity(name).user, own.member_of),
             _ => return Err(Error::new(Code::NOT_PERMITTED, format!("user \"{name}\" has been dropped"))),
         };
-        Ok(Standing { user: if self.may_administer { user } else { User { role: Role::Analyst, ..user } }, member_of })
+        let user = if self.may_administer { user } else { User { role: Role::Analyst, ..user } };
+        Ok(Standing { user, member_of, has_own_role: self.has_own_role })
     }
 
     /// Stores what `decide` makes of an account. It is asked again if a change to that or to the actor's comes between.
@@ -307,7 +311,7 @@ fn decide(
     member_of: &[Membership],
 ) -> Result<Option<Account>> {
     let name = &change.name.text;
-    permit(&by.user, change)?;
+    permit(by, change)?;
     // An account that cannot be read can still be dropped, or given a new password.
     let current: Option<Account> = stored.and_then(|bytes| format::decode(bytes).ok());
     match (change.action, stored.is_some() || name == ADMINISTRATOR) {
@@ -322,10 +326,10 @@ fn decide(
     }
 }
 
-fn permit(by: &User, change: &UserChange) -> Result<()> {
+fn permit(Standing { user: by, has_own_role, .. }: &Standing, change: &UserChange) -> Result<()> {
     let name = &change.name.text;
     let keeps_rights = change.is_administrator.is_none() && change.can_sign_in.is_none() && change.quota.is_none();
-    let is_own_password = change.action == UserAction::Alter && *name == by.name && keeps_rights;
+    let is_own_password = change.action == UserAction::Alter && *name == by.name && *has_own_role && keeps_rights;
     let removes_rights = matches!(change.action, UserAction::Drop { .. })
         || change.is_administrator == Some(false)
         || (change.action == UserAction::Alter && change.can_sign_in == Some(false))
@@ -334,7 +338,7 @@ fn permit(by: &User, change: &UserChange) -> Result<()> {
         name.starts_with("pg_") || [PUBLIC, "none", "current_user", "current_role"].contains(&name.as_str());
     if by.role != Role::Administrator && !is_own_password {
         Err(Error::new(Code::NOT_PERMITTED, "only an administrator can create, change or drop a user")
-            .with_hint("Anyone can change their own password."))
+            .with_hint("Anyone can change their own password, under their own role."))
     } else if name == ADMINISTRATOR && removes_rights {
         Err(Error::new(Code::NOT_PERMITTED, format!("\"{ADMINISTRATOR}\" is always an administrator, without quotas")))
     } else if change.action == UserAction::Create && is_reserved {
@@ -384,7 +388,8 @@ mod tests {
         let statement = Statement::parse("CREATE USER spare PASSWORD 'x' ADMINISTRATOR").unwrap();
         let Command::User(change) = &statement.command else { unreachable!() };
         let mut account = Account::new(true, Verifier::new("x"));
-        let eve = Actor { signed_in: account.identity("eve").user.reference(), may_administer: true };
+        let eve =
+            Actor { signed_in: account.identity("eve").user.reference(), may_administer: true, has_own_role: true };
         let refusal = |own: Option<&Account>| {
             eve.standing(own.map(format::encode).as_ref())
                 .and_then(|by| decide(None, &by, change, &[]))

@@ -13,7 +13,8 @@ impl Given {
     /// Whether a role has any of these privileges on a relation or a schema, or is a member of another role.
     pub fn has_privilege(&self, role: i64, object: i64, privileges: &str) -> Value {
         let listing = self.listing();
-        let Some(user) = self.user_with_id(role) else { return Value::Null };
+        let public = (role == 0).then(|| User::new("public", Role::Analyst));
+        let Some(user) = public.or_else(|| self.user_with_id(role)) else { return Value::Null };
         let relations = listing.relations.values().chain(listing.hidden.values()).map(|it| (it.id, it.entry()));
         let mut objects = relations.chain(listing.schemas.values().map(|schema| (schema.id, schema.entry.as_ref())));
         let Some((_, entry)) = objects.find(|(id, _)| *id == object) else {

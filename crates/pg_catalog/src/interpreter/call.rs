@@ -82,15 +82,16 @@ impl Compiler {
     pub(super) fn call_named(&self, name: &str, inputs: Vec<Scalar>) -> Result<Scalar> {
         let overloads = DEFINITIONS.functions.get(name).into_iter().flatten();
         match overloads.filter(|it| it.parameters.len() >= inputs.len()).min_by_key(|it| it.parameters.len()) {
-            Some(function) => self.defined(function, inputs),
+            Some(function) => self.defined(name, function, inputs),
             None => self.built_in(name, inputs),
         }
     }
 
-    fn defined(&self, function: &definitions::Function, mut inputs: Vec<Scalar>) -> Result<Scalar> {
+    fn defined(&self, name: &str, function: &definitions::Function, mut inputs: Vec<Scalar>) -> Result<Scalar> {
         inputs.resize(function.parameters.len(), Scalar::constant(PgType::named("unknown"), Value::Null));
         let inputs = inputs.into_iter().zip(&function.parameters).map(|(input, (_, ty))| match ty.name() {
             kind @ ("regrole" | "regnamespace") if input.ty.is_string() || input.ty.is_unknown() => {
+                let kind = if kind == "regrole" && name.ends_with("_privilege") { "grantee" } else { kind };
                 self.call_named(&format!("{kind}_named"), vec![input])
             }
             _ => self.coerce(input, *ty),

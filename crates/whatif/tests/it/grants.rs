@@ -126,6 +126,9 @@ fn roles_and_privileges_are_listed_as_in_postgresql() {
             "pg_has_role('staff', 'MEMBER WITH ADMIN OPTION'), pg_has_role('staff', 'usage with grant option, member')",
             "has_table_privilege('Ann', 't', 'SELECT'), pg_has_role('Ann', 'staff', 'MEMBER'), pg_has_role('a@b.c', 'USAGE')",
             "has_table_privilege(oid, 't', 'SELECT'), pg_has_role(oid::regrole, oid, 'USAGE') FROM pg_roles WHERE rolname = 'Ann'",
+            "has_table_privilege('public', 't', 'SELECT'), has_table_privilege('public', 't', 'INSERT')",
+            "has_schema_privilege('public', 'public', 'USAGE'), has_table_privilege('public', 'pg_class', 'SELECT')",
+            "has_database_privilege('public', current_database(), 'CONNECT'), has_database_privilege('public', current_database(), 'CREATE')",
             "role_name, 0 FROM information_schema.enabled_roles",
             "* FROM information_schema.applicable_roles",
             "* FROM information_schema.administrable_role_authorizations",
@@ -158,7 +161,7 @@ fn a_privilege_function_tells_a_name_from_an_id_by_its_type() {
         let [ours, theirs] = both.connections.each_mut().map(|it| value(it, &format!("SELECT {asked}")));
         assert_eq!(ours, theirs, "{asked}");
     }
-    for name in ["ANN", "\"ann\"", "11"] {
+    for name in ["ANN", "\"ann\"", "11", "public"] {
         let [ours, theirs] = both.run_as("none", &format!("SELECT pg_has_role('{name}', 'MEMBER')"));
         assert_eq!(ours, theirs, "{name}");
     }

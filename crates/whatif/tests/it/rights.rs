@@ -662,6 +662,18 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
         ("SELECT sum(fee) FROM (SELECT t.id - c.id AS x, fee FROM t, customers c) w WHERE x = 0".into(), "insert id"),
         ("SELECT region, sum(fee) / nullif(sum(sum(fee)) OVER (), 0) FROM t GROUP BY 1".into(), ""),
         ("SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY ROLLUP (1)".into(), "insert"),
+        ("SELECT sum(fee) FROM (SELECT fee, row_number() OVER () AS n FROM (TABLE t ORDER BY region, id) s) w WHERE n = 1".into(), "insert id"),
+        (format!("SELECT sum(fee) FROM (SELECT *, coalesce(id, m) AS k FROM {least}) x WHERE k IS NOT DISTINCT FROM m"), "insert id"),
+        (format!("SELECT trunc(id::numeric / 1000), sum(fee) FILTER (WHERE r = 1) FROM {} GROUP BY 1", ranked("id")), "insert id"),
+        ("SELECT sum(fee) FROM (SELECT fee, row_number() OVER () AS n FROM (TABLE t ORDER BY fee) s) w WHERE n = 1".into(), ""),
+        ("SELECT fee, (fee > avg(fee) OVER ()) IS TRUE FROM t".into(), "insert"),
+        ("SELECT region, sum(fee) FROM t GROUP BY 1 ORDER BY min(id)".into(), "id"),
+        ("SELECT region, count(id) FROM t GROUP BY 1 ORDER BY 2, max(id)".into(), "id"),
+        ("SELECT fee FROM t ORDER BY region, id".into(), "id"),
+        ("SELECT id, fee FROM t ORDER BY id".into(), ""),
+        ("SELECT id / 20, sum(fee) FROM t GROUP BY 1 ORDER BY min(id)".into(), ""),
+        ("SELECT region FROM t GROUP BY 1 ORDER BY max(fee), avg(id)".into(), ""),
+        ("SELECT region FROM t ORDER BY fee * id".into(), ""),
     ] {
         admin.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann")).unwrap();
         let mut steps = vec![
@@ -703,4 +715,39 @@ fn a_view_lends_its_table_to_a_write_to_that_table() {
             "DELETE FROM customers WHERE id IN (SELECT id FROM northern)",
         ],
     );
+}
+
+#[test]
+fn a_price_that_ranks_and_groups_rows_is_scaled_whatever_its_type() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    let mut refused = vec![];
+    for ty in ["integer", "numeric", "numeric(6,2)", "float8"] {
+        admin
+            .execute(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t (id integer, price {ty}, units integer)"))
+            .unwrap();
+        for query in [
+            "SELECT id, price, price > (SELECT avg(price::numeric) FROM t) AS dear, sum(units) FROM t GROUP BY 1, 2",
+            "SELECT DISTINCT id, price, price > avg(price::numeric) OVER () AS dear FROM t",
+            "SELECT id, price, sum(units) FROM (SELECT * FROM t ORDER BY price DESC LIMIT 2) s GROUP BY 1, 2",
+            "(SELECT id, price FROM t ORDER BY 2 LIMIT 1) UNION (SELECT id, price FROM t ORDER BY 2 DESC LIMIT 1)",
+        ] {
+            admin
+                .execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann"))
+                .unwrap();
+            let failure = ann.run("WHAT IF (UPDATE t SET price = price * 2) TABLE c").unwrap().err();
+            refused.extend(failure.map(|_| (ty, query)));
+        }
+    }
+    assert!(refused.is_empty(), "{refused:#?}");
+}
+
+#[test]
+fn another_role_does_not_change_the_password_of_whoever_signed_in() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    for (connection, name) in [(&mut ann, "ann"), (&mut admin, "whatif")] {
+        let change = format!("ALTER USER {name} PASSWORD 'y'");
+        connection.execute("SET ROLE analysts").unwrap();
+        assert_denied(connection, &[&change]);
+        connection.execute(&format!("SET ROLE {name}; {change}")).unwrap();
+    }
 }
