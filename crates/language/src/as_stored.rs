@@ -31,6 +31,8 @@ const END: &str = " AS \"as stored\")";
 pub struct CallSite {
     /// An item of `FROM` that has its columns, and needs as little else as can be.
     pub sample: String,
+    /// The item as it is written.
+    pub text: String,
     /// Not so a question in parentheses.
     pub has_strings: bool,
     pub(crate) span: Range<u32>,

@@ -51,6 +51,12 @@ pub(crate) async fn recorded(
         describing.boxed()
     };
     let (mut entry, mut calls) = (old.clone(), Calls::of(statement, &as_meant).await?);
+    // A sample lacks the call's statements, which may have such a question too.
+    for site in CallSite::all_within(statement)? {
+        if site.text != site.sample {
+            as_meant(site.text).await?;
+        }
+    }
     match &mut entry.body {
         Body::Scenario(scenario) => {
             scenario.calls = Some(calls);

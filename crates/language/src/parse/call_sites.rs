@@ -41,11 +41,12 @@ pub(crate) fn call_sites(statement: &str) -> Result<Vec<CallSite>> {
         let call = &tokens[first + tokens[first..].iter().position(|it| it.token == Token::LParen)?..];
         let span = position..call[closing_parenthesis(call)?].span.end.column as u32;
         let function = text.split_once('(')?.0;
+        let written = positions.slice(span.start, span.end).to_owned();
         let sample = match (function, quoted::arguments(&text).ok()?.first()) {
             ("what_if", Some(Text::Literal(capture))) => format!("what_if({})", string_literal(capture)),
-            _ => positions.slice(span.start, span.end).to_owned(),
+            _ => written.clone(),
         };
-        Some(CallSite { sample, has_strings: call[0].span != tokens[first].span, span })
+        Some(CallSite { sample, text: written, has_strings: call[0].span != tokens[first].span, span })
     };
     calls.into_iter().map(|call| site(call).ok_or_else(|| Error::internal("a call has no end"))).collect()
 }

@@ -83,13 +83,14 @@ fn captures_whose_query_0_2_misread_are_refused() -> Result<()> {
     bench::golden::run(&service, &archive(1).with_file_name("misread-captures.slt"))
 }
 
-/// Version 0.2.2 made these folders, 0.4.0 the first two, 0.2.3 the next five and 0.2 the last, from the statements beside them.
+/// Version 0.2.2 made these folders, 0.4.0 the first three, 0.2.3 the next five and 0.2 the last, from the statements beside them.
 #[test]
 fn what_an_earlier_version_stored_is_answered_rightly_or_refused() -> Result<()> {
     let mut service = Service::start(WHATIF, 1)?;
     for folder in [
         "unrecorded-calls",
         "earlier-keys",
+        "lists-in-calls",
         "other-columns",
         "passed-names",
         "renames",
