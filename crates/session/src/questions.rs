@@ -416,7 +416,7 @@ pub(crate) fn deeper(depth: usize) -> Result<usize> {
 /// What any question but a `SELECT` hands on beside its columns, which are these.
 pub(crate) fn in_order(fields: &[Field]) -> ResultShape {
     let declared = fields.iter().map(|field| field.declared).collect();
-    ResultShape { order: vec![SortKey::ascending(ROW_NUMBER)], declared, query: None }
+    ResultShape { order: vec![SortKey::ascending(ROW_NUMBER)], declared, ..ResultShape::default() }
 }
 
 /// What a `SELECT` hands on, whose plan this binder has just made.
@@ -429,7 +429,12 @@ pub(crate) fn shape_of(plan: Plan, binder: &mut Binder, scope: &Scope) -> Result
     let plan = grain::through_captures(plan, scope)?;
     let number = Fresh::after([&plan]).column(ROW_NUMBER.ty);
     let query = Some(Arc::new(plan.extend(number, Expr::null(number.ty))));
-    Ok(ResultShape { order: if is_sorted { in_order(&[]).order } else { vec![] }, declared, query })
+    Ok(ResultShape {
+        order: if is_sorted { in_order(&[]).order } else { vec![] },
+        declared,
+        query,
+        ..ResultShape::default()
+    })
 }
 
 fn no_rows(fields: &[Field]) -> Input {

@@ -191,7 +191,7 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
             } else {
                 let by_ranges = admission.changing_nothing(&asked.capture.variables.content);
                 let counts = Vec::from_iter(by_ranges.map(|changes_nothing| changes_nothing.then_some(0)));
-                asked.database.tell_changed_rows(&asked.database.scenario.changes, counts).await;
+                asked.database.tell_changed_rows(&asked.database.scenario.changes, counts, &[]).await;
             }
             let needs_validation = admission.validations().next().is_some();
             Ok(if needs_validation {

@@ -44,7 +44,13 @@ pub(super) struct Stored {
 
 impl Database<'_> {
     /// Gives the notices for all changes to some tables, with the `counts` of their rows that are known.
-    pub async fn tell_changed_rows(&self, changes: &[Change], counts: impl IntoIterator<Item = Option<i64>>) {
+    /// The changes at the `quiet` places get none.
+    pub async fn tell_changed_rows(
+        &self,
+        changes: &[Change],
+        counts: impl IntoIterator<Item = Option<i64>>,
+        quiet: &[usize],
+    ) {
         let mut told = Vec::from_iter(counts.into_iter().map(|count| (count, None)));
         let picks_by_value = |change: &Change| change.edit.condition().is_some_and(|it| it.literal().is_none());
         let doubted = changes.iter().zip(&told).filter(|(change, told)| told.0 <= Some(0) && picks_by_value(change));
@@ -55,6 +61,7 @@ impl Database<'_> {
                 told[own[place]] = (Some(0), nearest);
             }
         }
+        quiet.iter().for_each(|place| told[*place] = (None, None));
         for (change, (count, nearest)) in changes.iter().zip(told) {
             let rows = match (count, nearest) {
                 (Some(0), Some(nearest)) => format!("no row; {nearest}"),

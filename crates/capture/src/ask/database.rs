@@ -90,6 +90,7 @@ impl<'a> Database<'a> {
         subqueries: &impl Subqueries,
     ) -> Result<()> {
         let (mut counts, mut asking) = (vec![], self.scope.ask.is_some().then(|| self.call_for_questions()));
+        let mut told_further_out = vec![];
         for &place in places {
             let step = &*what_if.steps()[place];
             // It was chosen for the sake of another capture, which a later subquery reads.
@@ -102,6 +103,7 @@ impl<'a> Database<'a> {
             }
             self.check_names(step).await?;
             if let Some(change) = self.made_further_out(step) {
+                told_further_out.push(counts.len());
                 self.other_changes.push(change);
                 counts.push(None);
                 continue;
@@ -133,12 +135,13 @@ impl<'a> Database<'a> {
                 self.other_changes.push(Change { table: self.scope.name_now(&change.table).to_owned(), ..change });
                 let edits = self.edits(&step.target.text);
                 let count = self.run_change(&edits, edits.edits.len() - 1).boxed().await;
+                told_further_out.extend((step.is_optional() && !step.is_from_named_scenario()).then_some(counts.len()));
                 counts.push(count.map_err(|error| step.blame(error))?);
             }
         }
         self.questions.clear();
         if !counts.is_empty() {
-            self.tell_changed_rows(&self.other_changes, counts).boxed().await;
+            self.tell_changed_rows(&self.other_changes, counts, &told_further_out).boxed().await;
         }
         Ok(())
     }
@@ -334,7 +337,7 @@ impl<'a> Database<'a> {
             let count = self.run_change(&self.edits(&change.table), earlier.count()).await;
             counts.push(count.map_err(|error| error.at(change.position))?);
         }
-        self.tell_changed_rows(&self.scenario.changes, counts).await;
+        self.tell_changed_rows(&self.scenario.changes, counts, &[]).await;
         Ok(())
     }
 
@@ -369,6 +372,10 @@ impl Relations for Database<'_> {
             None if self.is_captured(name) => &[],
             None => self.tables.order(name),
         }
+    }
+
+    fn casts_to_date(&self, parameter: &str) -> bool {
+        self.scope.casts_to_date(parameter)
     }
 
     fn shown(&self, name: &str) -> Option<&[Shown]> {

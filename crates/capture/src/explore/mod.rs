@@ -29,6 +29,9 @@ pub use self::inputs::calls_read_input;
 use self::inputs::{before_any_input, steady_places, ticks, with_inputs};
 use crate::ask;
 
+/// A sweep over a range of keys may miss most of them. So many notices of the nearest value are given, and one tells of the rest.
+const MISSES_TOLD_MAX: usize = 10;
+
 #[derive(Clone)]
 struct Subject {
     call: Call,
@@ -236,11 +239,20 @@ impl Subject {
     fn new_notices(&self) -> Notices {
         let (given, notices) = (self.notices_given.clone(), self.call.notices.clone());
         let own = Mutex::new(Vec::new());
-        Arc::new(move |notice: String| {
+        Arc::new(move |mut notice: String| {
             let mut own = own.lock();
             let repeats = own.iter().filter(|earlier| **earlier == notice).count();
             own.push(notice.clone());
-            if given.lock().insert((notice.clone(), repeats)) {
+            let mut given = given.lock();
+            if let Some((miss, _)) = notice.split_once("; the nearest ")
+                && !given.contains(&(notice.clone(), repeats))
+                && given.iter().filter(|(earlier, _)| earlier.starts_with(miss)).count() >= MISSES_TOLD_MAX
+            {
+                notice = format!("{miss} at further points too");
+            }
+            let is_new = given.insert((notice.clone(), repeats));
+            drop(given);
+            if is_new {
                 notices(notice);
             }
         })

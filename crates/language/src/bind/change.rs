@@ -101,7 +101,8 @@ impl Binder<'_> {
         let value = match value {
             Some(value) => self
                 .at_point_of(step, |binder| {
-                    binder.cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)
+                    let value = binder.cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)?;
+                    binder.check_date_of_parameter(&parameter.name, &value).map(|()| value)
                 })
                 .map_err(|error| step.blame(error))?,
             None => parameter.default.clone(),

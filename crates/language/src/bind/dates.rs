@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use exact::{Code, DateOrder, Error, Expr, Result, Type};
+use exact::{Code, DateOrder, Error, Expr, Result, Type, Value};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
 
 use super::Binder;
@@ -37,8 +37,8 @@ fn refusal_of_cast() -> Error {
 }
 
 impl Dates {
-    /// As a subquery's alias, it says that the subquery is a view's.
-    pub const STORED: &str = "stored SQL";
+    /// As a subquery's alias, it says that the subquery is a view's. No name of a user's has a NUL.
+    pub const STORED: &str = "\0stored SQL";
 
     /// Whether a statement has failed for what it would mean with the day first.
     pub fn is_refusal(error: &Error) -> bool {
@@ -103,6 +103,20 @@ impl Binder<'_> {
         if self.typing.dates == Dates::Unambiguous {
             self.own_calls.lock().expect("nothing panics with it").insert(name.to_owned());
         }
+    }
+
+    /// Refuses a value for a capture's parameter as a cast of it would here, if the capture has such a cast.
+    pub(super) fn check_date_of_parameter(&self, parameter: &str, value: &Value) -> Result<()> {
+        let Value::Text(text) = value else { return Ok(()) };
+        let is_the_sessions = match self.typing.dates {
+            Dates::MonthFirst => false,
+            Dates::AsStored => self.typing.text_inputs().any(|input| input == &**text),
+            Dates::DayFirst | Dates::Unambiguous => true,
+        };
+        if is_the_sessions && self.relations.casts_to_date(parameter) {
+            Dates::check_unambiguous(text, Type::Timestamptz)?;
+        }
+        Ok(())
     }
 
     /// Binds a part of the statement, which may be stored SQL.

@@ -108,6 +108,11 @@ pub trait Relations {
         Declared::of(&self.relation(name)?.columns[position])
     }
 
+    /// Whether a capture makes a date or a timestamp of its text parameter of this name.
+    fn casts_to_date(&self, _parameter: &str) -> bool {
+        false
+    }
+
     /// What the names mean to a sweep's axes and a search's target, if that differs.
     fn at_baseline(&self) -> Option<&dyn Relations> {
         None

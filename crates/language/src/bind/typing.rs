@@ -205,6 +205,9 @@ impl<'a> Typing<'a> {
             ast::Value::NationalStringLiteral(text) if text.ends_with(' ') => {
                 return Err(Misreading::PaddedCharacter.refusal());
             }
+            ast::Value::UnicodeStringLiteral(text) if text.contains('\0') => {
+                return Err(Error::new(Code::SYNTAX, "invalid Unicode escape value").at(position));
+            }
             ast::Value::SingleQuotedString(text)
             | ast::Value::EscapedStringLiteral(text)
             | ast::Value::UnicodeStringLiteral(text)

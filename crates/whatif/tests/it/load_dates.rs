@@ -127,6 +127,7 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
         "WHAT IF (SCENARIO s) SWEEP $d IN ('2026-01-01', '01/04/2026') SELECT count FROM n",
         "SWEEP $d IN ('2026-01-01', '01/04/2026') SELECT count(*) FROM old, n WHERE fixed = $d",
         "SWEEP $d IN (VALUES ('01/04/2026')) SELECT count(*) FROM old, n WHERE fixed = $d::date",
+        r#"SELECT * FROM old, (SELECT date '01/04/2026') "stored SQL""#,
         "CREATE VIEW v AS SELECT fixed < '01/04/2026' FROM old",
         "CREATE CAPTURE d AS SELECT max(fixed) FROM old ALLOW (DELETE FROM t WHERE day > '01/04/2026')",
         "ALTER CAPTURE n ALLOW (DELETE FROM t WHERE day > '01/04/2026')",
@@ -176,6 +177,34 @@ fn with_the_day_first_no_part_of_a_sweeps_text_becomes_a_date() {
         let sweep = |text| format!("WHAT IF (SCENARIO s) SWEEP $d IN (VALUES ('{text}')) TABLE c");
         assert_eq!(node.run(&sweep("2026-04-01")), "2026-04-01|0");
         assert_says(node.run(&sweep("01/04/2026 to 02/04/2026")), &["0A000", "DateStyle DMY"]);
+    }
+}
+
+#[test]
+fn with_the_day_first_no_parameter_of_a_capture_is_read_otherwise() {
+    let mut node = Loading::start("day date");
+    node.run("INSERT INTO t VALUES ('2026-04-01')");
+    node.run(
+        "CREATE CAPTURE c AS SELECT max(d::date) AS day, max($label) AS label FROM (SELECT $d FROM t UNION ALL SELECT NULL) s (d)
+         ALLOW (SET $d text DEFAULT '2026-01-01'; SET $label text DEFAULT '')",
+    );
+    node.run("CREATE VIEW v AS SELECT day FROM what_if('c', $$SET $d = '01/04/2026'$$)");
+    node.run(
+        "CREATE SCENARIO s AS (SET $d = '01/04/2026'); CREATE SCENARIO swept AS (SET $d = $x); SET DateStyle = DMY",
+    );
+    assert_eq!(node.run("WHAT IF (SET $d = '2026-04-01'; SET $label = '1.2.3') TABLE c"), "2026-04-01|1.2.3");
+    for stored in ["TABLE v", "SELECT day FROM s.c", "WHAT IF (SCENARIO s) SELECT day FROM c"] {
+        assert_eq!(node.run(stored), "2026-01-04", "{stored}");
+    }
+    for sql in [
+        "WHAT IF (SET $d = '01/04/2026') TABLE c",
+        "WHAT IF (SET $d = '01/04/2026') SELECT * FROM v, (WHAT IF () TABLE c) q",
+        "SELECT * FROM v, what_if('c', $$SET $d = '02/04/2026'$$)",
+        "SWEEP $d IN (VALUES ('2026-01-01'), ('01/04/2026')) TABLE c",
+        "WHAT IF (SCENARIO swept) SWEEP $x IN (VALUES ('01/04/2026')) TABLE c",
+    ] {
+        let outcome = node.run(sql);
+        assert!(outcome.contains("0A000") && outcome.contains("DateStyle DMY"), "{sql}: {outcome}");
     }
 }
 

@@ -81,3 +81,19 @@ fn a_named_scenario_is_checked_and_says_what_it_does_in_vain() {
         assert_eq!(outcome.err().map(|failure| failure.code).as_deref(), code, "{statement}");
     }
 }
+
+#[test]
+fn neither_a_statements_question_nor_a_sweep_floods_the_client() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let connection = &mut service.connect(0).unwrap();
+    connection.execute("CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE u AS TABLE t").unwrap();
+    connection.execute("CREATE CAPTURE c AS SELECT sum(id) FROM t ALLOW (ALL)").unwrap();
+    for (table, select) in [("t", "TABLE c"), ("t", "TABLE t"), ("u", "TABLE c"), ("u", "TABLE t")] {
+        let asking = format!("UPDATE t SET id = (SELECT * FROM (WHAT IF () TABLE {table}) q)");
+        let sql = format!("WHAT IF (DELETE FROM {table} WHERE id = 9; {asking}) {select}");
+        let miss = format!("DELETE FROM {table} changes no row; the nearest id to 9 is 1");
+        assert_eq!(notices(connection, &sql), [miss], "{sql}");
+    }
+    let swept = notices(connection, "WHAT IF (DELETE FROM t WHERE id = $k) SWEEP $k FROM 1 TO 300 STEP 1 TABLE c");
+    assert_eq!(swept[10..], ["DELETE FROM t changes no row at further points too"]);
+}
