@@ -1,9 +1,10 @@
 //! `ALTER CAPTURE … REFRESH EVERY`: what the capture records of it, and when a refresh may be made unattended.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use algebra::Fresh;
 use exact::{Code, Error, Interval, Result};
-use language::{CreateCapture, Mention, Name, identifiers};
+use language::{Binder, CreateCapture, Mention, Name, Table, identifiers};
 use statement::{Call, Scope};
 use tables::{Body, Entry, Found, Origin, PinnedTable, Transaction, Upkeep, ViewsRead};
 
@@ -58,8 +59,15 @@ pub(super) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
     if recorded.is_empty() && names(&origin.definition)? == names(&origin.over_tables)? {
         return Ok(true);
     }
-    if !recorded.is_empty() && *recorded == views_read(transaction, &origin.definition).await? {
-        return Ok(true);
+    if !recorded.is_empty() {
+        let today = views_read(transaction, &origin.definition).await?;
+        let words = |(view, _): &(String, _)| view.split_once("] ").map(|(_, query)| query.to_owned());
+        let has_same_words = recorded.iter().map(words).eq(today.iter().map(words));
+        if *recorded == today
+            || (has_same_words && Box::pin(has_its_plan(transaction, origin)).await.is_ok_and(|is| is))
+        {
+            return Ok(true);
+        }
     }
     if has_its_text(transaction, origin, &origin.tables).await {
         return Ok(true);
@@ -80,6 +88,29 @@ pub(super) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
 /// Whether today's views come to the capture's text, if these tables have the columns that they were pinned with.
 pub(super) async fn has_its_text(transaction: &Transaction, origin: &Origin, pinned: &[PinnedTable]) -> bool {
     transaction.write_out_views_over(&origin.definition, pinned).await.is_ok_and(|it| it.text == origin.over_tables)
+}
+
+/// Whether today's views come to the capture's plan, so that nothing needs the new columns which a `*` in them has taken.
+async fn has_its_plan(transaction: &Transaction, origin: &Origin) -> Result<bool> {
+    let (mut then, mut today) = (BTreeMap::new(), BTreeMap::new());
+    for pinned in &origin.tables {
+        let Some(Found { entry, .. }) = transaction.find(&pinned.name).await? else { return Ok(false) };
+        let (mut table, width) = (entry.table.clone(), pinned.column_ids().count());
+        if entry.id != pinned.id || entry.column_ids().take(width).ne(pinned.column_ids()) {
+            return Ok(false);
+        }
+        today.insert(pinned.name.clone(), table.clone());
+        table.columns.truncate(width);
+        then.insert(pinned.name.clone(), table);
+    }
+    let written_out = transaction.write_out_views(&origin.definition).await?.text;
+    let plan = |text: &str, tables: &BTreeMap<String, Table>| {
+        let bound = Binder::new(tables, &origin.arguments)
+            .at_time(transaction.began_at)
+            .capture(&CreateCapture::parse(text)?)?;
+        Result::<_>::Ok((algebra::prune(bound.query.plan).renumbered(&mut Fresh::default()), bound.query.fields))
+    };
+    Ok(plan(&origin.over_tables, &then)? == plan(&written_out, &today)?)
 }
 
 /// Records why a capture cannot be refreshed unattended.
