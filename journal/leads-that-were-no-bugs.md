@@ -22,3 +22,5 @@ These were tried too:
 - `WHAT IF (SET $m = $m * 2) SWEEP $m IN (1, 2)` gives the answers for 2 and 4. That is meant, or the `SET` would do nothing. The manual had left it out.
 - `ORDER BY $x` in a sweep sorts by a constant, as `ORDER BY $1` does in PostgreSQL. The manual now says so.
 - `sources()` of an `EXCEPT ALL` gave three rows of the left side and one of the right. The result's two rows follow from all four. The manual now says so.
+- `Relation::select` drops NULL from the split keys. It does so only if no row has one, a later layer brings its own split keys, and a column's first NULL has the capture made afresh. Three captures over joins gave 45 right answers through refreshes that added such rows.
+- A capture over a view is `stale` after a column's rename. So is one over the table itself, as in version 0.4: the rename is a new version, and a refresh may give other columns. `golden/stale_behind_a_view.slt` first expected otherwise, and now has both.

@@ -4,12 +4,9 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
-- Under `DateStyle DMY`, `SET $s = '01/04/2026'` for a text parameter that the capture casts has the month first, as has an `UPDATE` of such a column. Version 0.4 refused both. A subquery with the alias `"stored SQL"` escapes the check of dates.
-- `U&'\0000fence'` is taken for a text of six characters, though no text may have a NUL. That one spells [the mark of a fence](bugs/text_that_spells_a_fences_mark_becomes_null.md).
 - `sum(DISTINCT x) + count(*)` gets a total in the workbench, since any sum plus a statistic passes for a bill.
 - The workbench's upload may merge the rows of a CSV with unescaped quotes. Its test that a filter's rows can be followed counts as passed if it fails, or while it is stale.
 - An error of encoding names no line, unless the file is in UTF-8.
-- `Relation::select` may be wrong to drop a split key that is NULL.
 
 ## Could hang or starve
 
@@ -22,8 +19,5 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be refused
 
-- A schedule, once a view with a harmless `*` is made again after `ADD COLUMN`, as dbt does.
 - A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
-- Two large `LIMIT`s in a `UNION ALL` got `53200` at times, on 256 MiB.
-- A sort under a `LIMIT` of up to 100,000 keeps its rows in a heap, which cannot spill. 90,000 rows of 200 bytes got `53200` in a test's node of 48 MiB.

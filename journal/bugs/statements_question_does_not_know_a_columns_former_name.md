@@ -8,7 +8,7 @@ Found by: a tester (a model) of the fixes to questions
 
 **Cause.** A question is described and run with the names of today.
 
-**Fix.** None was tried.
+**Fix.** None was built. The question is described once, before it is known which captures will ask it, and those may know the column by different names. To show the former name only when it runs is not enough.
 
 **Way round.** Write today's name.
 
