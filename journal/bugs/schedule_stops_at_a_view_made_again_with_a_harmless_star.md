@@ -13,4 +13,4 @@ To ask only whether a new column is read would miss a list of names that it shif
 
 **Test.** `golden/view_made_again_over_a_new_column.slt`.
 
-**Cost.** Listing such a capture binds it twice. The schedule still stops if a table or a column was also renamed or dropped since the last refresh.
+**Cost.** Listing such a capture binds it twice. The schedule still stops if a table was also renamed, or a column dropped, since the last refresh.

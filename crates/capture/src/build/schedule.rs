@@ -96,11 +96,13 @@ async fn has_its_plan(transaction: &Transaction, origin: &Origin) -> Result<bool
     for pinned in &origin.tables {
         let Some(Found { entry, .. }) = transaction.find(&pinned.name).await? else { return Ok(false) };
         let (mut table, width) = (entry.table.clone(), pinned.column_ids().count());
-        if entry.id != pinned.id || entry.column_ids().take(width).ne(pinned.column_ids()) {
+        if entry.id != pinned.id || entry.column_ids().take(width).map(|it| it.1).ne(pinned.column_ids().map(|it| it.1))
+        {
             return Ok(false);
         }
         today.insert(pinned.name.clone(), table.clone());
         table.columns.truncate(width);
+        table.columns.iter_mut().zip(pinned.column_ids()).for_each(|(column, (name, _))| column.name = name.to_owned());
         then.insert(pinned.name.clone(), table);
     }
     let written_out = transaction.write_out_views(&origin.definition).await?.text;
