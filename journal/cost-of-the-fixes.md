@@ -41,6 +41,14 @@ The same for bae3762e, which asks questions at their places, with seed 7302:
 
 Here all ranges overlap.
 
+The same for 1a30971d, with seed 7303:
+
+| | b1025e53 | 1a30971d |
+|---|---|---|
+| All, median | 66.8, 66.1, 67.7 | 64.4, 75.8, 81.7 |
+| All, slowest tenth | 7.4, 8.1, 6.9 | 8.2, 10.6, 7.6 |
+| Capturing, in times the plain query | 1.9, 2.0, 2.1 | 2.3, 2.1, 2.2 |
+
 ## After 0.2
 
 Version 0.2 (014bd24, old) against cb966b7 (new), on Larkspur's captures and scenarios. Later commits were not measured.

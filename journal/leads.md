@@ -4,8 +4,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
-- `sum(DISTINCT x) + count(*)` gets a total in the workbench, since any sum plus a statistic passes for a bill.
-- The workbench's upload may merge the rows of a CSV with unescaped quotes. Its test that a filter's rows can be followed counts as passed if it fails, or while it is stale.
 - An error of encoding names no line, unless the file is in UTF-8.
 
 ## Could hang or starve

@@ -88,7 +88,7 @@ function Described({ capture, catalog, reload }) {
   }));
   const given = { capture, catalog, draft, statements, round };
   const trials = VIEWS.get(view).trials?.(given) ?? [];
-  const { obstacle: unfiltered, ...filtered } = useFiltering(draft.filters ?? [], given, trials);
+  const { obstacle: unfiltered, isUnproven, ...filtered } = useFiltering(draft.filters ?? [], given, trials);
   const scope = {
     ...given,
     reload,
@@ -103,7 +103,7 @@ function Described({ capture, catalog, reload }) {
   const wouldMislead = isSummed && measure?.no_total && draft.summed !== measure.name;
   return html`<main class="bench">
     <${Builder} ...${scope} />
-    <div class="results">
+    <div class="results ${isUnproven && "unproven"}">
       <div class="tabs views">
         ${[...VIEWS.keys()].map((own) => html`<button aria-pressed=${own === view} onClick=${() => edit({ view: own })}>${own}</button>`)}
       </div>

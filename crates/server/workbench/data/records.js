@@ -12,7 +12,7 @@ async function parse(file, options, visit) {
   const parser = csvParser({
     relax_quotes: true,
     record_delimiter: ["\r\n", "\n", "\r"],
-    on_record: (found, place) => void visit(options.raw ? withoutBackslashedQuotes(found, place) : found),
+    on_record: (found, place) => void visit(options.raw ? withoutMergedLines(found, place) : found),
     ...options,
   });
   const ended = new Promise((resolve, reject) => parser.on("end", resolve).on("error", reject).resume());
@@ -49,12 +49,17 @@ async function dialectOf(file) {
   return { delimiter, isOneColumn: width === 1 };
 }
 
-/** A field that goes on after `\"` may have taken in the next lines. */
-function withoutBackslashedQuotes({ record, raw }, { lines }) {
-  const isWhole = (cell) => raw.includes(`"${cell.replaceAll('"', '""')}"`);
-  if (record.every((cell) => !cell.startsWith('"') || !cell.includes('\\"') || isWhole(cell))) return record;
-  const remedy = "Save it with doubled quotes, or load it by COPY with ESCAPE '\\'.";
-  throw new Error(`Line ${lines} has a backslash before a quote, as Spark's files do. ${remedy}`);
+/** A quoted field that goes on after a lone quote may have taken in the next lines. */
+function withoutMergedLines({ record, raw }, { lines }) {
+  const broken = record.filter((cell) => cell.startsWith('"') && !raw.includes(`"${cell.replaceAll('"', '""')}"`));
+  if (broken.some((cell) => cell.includes('\\"'))) {
+    const remedy = "Save it with doubled quotes, or load it by COPY with ESCAPE '\\'.";
+    throw new Error(`Line ${lines} has a backslash before a quote, as Spark's files do. ${remedy}`);
+  }
+  if (broken.some((cell) => /[\r\n]/.test(cell))) {
+    throw new Error(`A field that ends in line ${lines} has a quote that is not doubled, so it may be several rows.`);
+  }
+  return record;
 }
 
 /**

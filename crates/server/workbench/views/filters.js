@@ -33,6 +33,7 @@ function isAmong(rows, identity) {
 /**
  * `conditions` hold on any side. They are those `onKeys`, and one for all those `onFigures`. With an `obstacle`, they would
  * not pick the same rows under the statements, or in one of the view's other `trials`, each of which is a `WHAT IF` without its query.
+ * While `isUnproven`, that is not known yet of the latest edit.
  */
 export function useFiltering(filters, { capture, statements, round }, trials) {
   const [onKeys, onFigures] = [true, false].map((isKey) =>
@@ -63,9 +64,9 @@ export function useFiltering(filters, { capture, statements, round }, trials) {
     const figures = onFigures.join(" AND ");
     if (survey.isStale || (moved.isStale && !moved.asked)) return "The rows are being picked.";
     if (mixed === "t") return `Of some rows with the same keys, not all meet ${figures}. Filter on a key.`;
-    if (moved.result?.rows[0][0] !== "t") return survey.error?.message;
+    if (moved.result?.rows[0][0] !== "t") return (survey.error ?? moved.error)?.message;
     return `${trials.length ? "A scenario of this view" : "The scenario"} changes ${identity.join(" or ")}, so the rows with ${figures} cannot be followed. Filter on a key.`;
   }
   const conditions = onFigures.length ? [...onKeys, isAmong(picked, identity)] : onKeys;
-  return { conditions, onKeys, onFigures, obstacle: obstacle() };
+  return { conditions, onKeys, onFigures, obstacle: obstacle(), isUnproven: moved.isStale };
 }

@@ -283,6 +283,16 @@ class Levers(Workbench):
         self.click("moving")
         cut_and_filter("200.00")
         self.expect_text("The scenario changes fee")
+        self.click("banded")
+        expect(self.tile("Difference")).to_have_text("−275")
+        held = []
+        self.page.route("**/api/sql", lambda it: held.append(it) if "AS trial" in it.request.post_data else it.fallback())
+        self.slide("fee", "-20")
+        expect(self.page.locator(".drawing").first).to_have_css("opacity", "0")
+        held[-1].fulfill(json={"error": {"message": "out of reach"}})
+        self.expect_text("out of reach")
+        expect(self.page.locator(".tile")).to_have_count(0)
+        self.page.unroute("**/api/sql")
         self.click("ranked")
         cut_and_filter()
         self.expect_text("The scenario changes place or who")
@@ -685,6 +695,7 @@ class Files(Workbench):
             (b"a,b\n1,2\n3,4,5\n", "line 3"),
             (b'a,b\n1,"open\n2,x\n', "Quote Not Closed"),
             (b'sku,item,price\n1,"TV 55\\"",100\n2,"TV 65\\"",200\n', "backslash before a quote"),
+            (b'sku,item,price\n1,"TV 55"",100\n2,"TV 65"",200\n', "quote that is not doubled"),
             ("a,b\n1,Süd\n".encode("cp1252"), "not in UTF-8"),
         ]:
             self.offer("unclear.csv", content)
