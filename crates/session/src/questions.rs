@@ -22,7 +22,8 @@ use exact::{Code, Column, Error, Expr, Result, Type, Vector};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use language::{
-    Answer, Binder, Command, Coordinate, Declaration, Field, Relations, Select, Statement, Step, Table, WhatIf,
+    Answer, Binder, Command, Coordinate, Declaration, Exploration, Field, Relations, Select, Statement, Step, Table,
+    WhatIf,
 };
 use load::Loader;
 use statement::{Answered, Ask, Call, Place, Reach, ResultShape, Rows, Scope};
@@ -149,8 +150,11 @@ impl Question {
             let mut reach = Reach {
                 declarations: declarations(&scope, &read)?,
                 captures: scope.captures_read(&read),
-                inputs: BTreeMap::new(),
+                ..Reach::default()
             };
+            reach
+                .open_parameters
+                .extend(reach.declarations.iter().flat_map(|it| &it.parameters).map(|it| it.name.clone()));
 
             // Its own inputs hide those of the same names, except from the queries that give its points and its target.
             let is_hidden = |input: &&str| axes.iter().any(|axis| axis.name.text == *input);
@@ -172,10 +176,22 @@ impl Question {
                 if Answer::is_question(&question.name) && read.contains(&question.name) {
                     reach.declarations.extend(within.declarations);
                     reach.captures.extend(within.captures);
+                    reach.open_parameters.extend(within.open_parameters);
                 }
                 for (input, scale) in within.inputs {
                     let known = reach.inputs.entry(input).or_default();
                     *known = known.or(scale);
+                }
+            }
+            // An attribution also asks without each of its own statements.
+            if !matches!(
+                statement.command,
+                Command::Explore { how: Exploration::Compare { attribution: Some(_), .. }, .. }
+            ) {
+                let reads_only_tables =
+                    |step: &&Arc<Step>| step.relations().iter().all(|name| scope.input(name).is_some());
+                for parameter in own.steps().iter().take_while(reads_only_tables).filter_map(|step| step.parameter()) {
+                    reach.open_parameters.remove(parameter);
                 }
             }
             Ok(reach)

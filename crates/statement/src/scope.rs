@@ -83,6 +83,8 @@ pub struct Reach {
     /// Those of the captures that it reads under that statement's scenario. A table counts as a capture of only itself.
     pub declarations: Vec<Declaration>,
     pub captures: Vec<Found>,
+    /// Their parameters, but for those that it sets itself before anything reads them.
+    pub open_parameters: BTreeSet<String>,
     /// The inputs that it reads, each with the places of a column that it gives the input as it is.
     pub inputs: BTreeMap<String, Option<u16>>,
 }

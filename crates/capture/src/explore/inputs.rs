@@ -13,13 +13,24 @@ use crate::ask;
 pub(super) fn with_inputs(scope: &Scope, mut what_if: WhatIf, axes: &[Axis], select: &Select) -> Result<WhatIf> {
     let asked = declarations(scope, &select.relations())?;
     let is_parameter = |name: &Name| asked.iter().flat_map(|own| &own.parameters).any(|own| own.name == name.text);
+    let (read, sent) = (select.relations(), what_if.clone());
+    let direct = ask::declarations(scope, &read)?;
+    // A question's own `SET` comes after the input's.
+    let is_open = |name: &Name| {
+        direct.iter().flat_map(|own| &own.parameters).any(|own| own.name == name.text)
+            || reaches(scope, &read).any(|reach| reach.open_parameters.contains(&name.text))
+    };
     for Axis { name, .. } in axes.iter().filter(|axis| is_parameter(&axis.name)) {
         what_if = what_if.setting_parameter_to(name);
     }
     for Axis { name, .. } in axes {
-        if !is_used(scope, &what_if, select, &name.text)? {
+        if !is_used(scope, if is_parameter(name) && !is_open(name) { &sent } else { &what_if }, select, &name.text)? {
+            let hint = match is_parameter(name) {
+                true => "A question in FROM sets that parameter itself. Put its statements before the SWEEP or SEEK.",
+                false => "Use it in a statement or in the SELECT, or give it the name of a capture's parameter.",
+            };
             return Err(Error::new(Code::UNKNOWN_PARAMETER, format!("nothing uses the input ${}", name.text))
-                .with_hint("Use it in a statement or in the SELECT, or give it the name of a capture's parameter.")
+                .with_hint(hint)
                 .at(name.position));
         }
     }

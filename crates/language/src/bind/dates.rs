@@ -31,6 +31,15 @@ fn is_dated(ty: Type) -> bool {
     matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz)
 }
 
+/// Whether some run of numbers in the text, such as `01/04/2026` or `1.4`, begins with what can be a day and a month.
+pub(super) fn may_have_a_day_first(text: &str) -> bool {
+    const SIGNS: [char; 5] = ['/', '-', '.', ',', ' '];
+    text.split(|it: char| !it.is_ascii_digit() && !SIGNS.contains(&it)).any(|run| {
+        let mut numbers = run.split(SIGNS).filter(|it| !it.is_empty()).map(str::parse::<u32>);
+        matches!((numbers.next(), numbers.next()), (Some(Ok(1..=31)), Some(Ok(1..=31))))
+    })
+}
+
 fn refusal_of_cast() -> Error {
     Error::unsupported(format_args!("{UNDER_DMY} a cast that may read a date from text"))
         .with_hint("Use to_date(text, 'DD/MM/YYYY') or to_timestamp, or RESET DateStyle for this statement.")

@@ -57,7 +57,8 @@ impl Binder<'_> {
         self.complexity.expression_depth += 1;
         let pluses_before = std::mem::take(&mut self.written_costs.pluses);
         let operand = match unparenthesized(expr) {
-            _ if self.complexity.expression_depth > MAX_EXPRESSION_DEPTH => {
+            // The innermost operand is no operator.
+            _ if self.complexity.expression_depth > MAX_EXPRESSION_DEPTH + 1 => {
                 Err(too_complex("operators inside one another", MAX_EXPRESSION_DEPTH))
             }
             ast::Expr::Value(literal) => self.literal(literal),

@@ -338,10 +338,14 @@ impl<'a> Typing<'a> {
         }
     }
 
-    /// The values of a sweep's inputs of type `text`.
+    /// The values of a sweep's inputs of type `text`, and those of no type yet that may have a day before a month.
     pub(super) fn text_inputs(&self) -> impl Iterator<Item = &str> {
-        let typed = self.point.iter().filter(|input| !matches!(input.reading, Reading::Untyped));
-        typed.filter_map(|input| if let Value::Text(text) = &input.value { Some(&**text) } else { None })
+        self.point.iter().filter_map(|input| match &input.value {
+            Value::Text(text) if input.reading != Reading::Untyped || super::dates::may_have_a_day_first(text) => {
+                Some(&**text)
+            }
+            _ => None,
+        })
     }
 
     /// The operand as it would be if it were bound now: a placeholder may have been given a type since it was.

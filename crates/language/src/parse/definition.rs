@@ -22,6 +22,8 @@ impl Reader<'_> {
             return check_simple(&name).map(|()| Command::CreateSchema { name, if_not_exists, owner });
         } else if !or_replace && self.word("index") {
             return Ok(self.needless("CREATE INDEX"));
+        } else if !or_replace && self.words(&["unique", "index"]) {
+            return Ok(self.needless("CREATE UNIQUE INDEX"));
         } else if !or_replace && self.words(&["external", "table"]) {
             return self.create_external_table().map(Command::CreateExternalTable);
         }

@@ -177,6 +177,11 @@ fn with_the_day_first_no_part_of_a_sweeps_text_becomes_a_date() {
         let sweep = |text| format!("WHAT IF (SCENARIO s) SWEEP $d IN (VALUES ('{text}')) TABLE c");
         assert_eq!(node.run(&sweep("2026-04-01")), "2026-04-01|0");
         assert_says(node.run(&sweep("01/04/2026 to 02/04/2026")), &["0A000", "DateStyle DMY"]);
+        let listed = |text| {
+            format!("WHAT IF (SCENARIO s) SWEEP $d IN ('{text}'), $q IN ('Q2') SELECT count, $q AS label FROM c")
+        };
+        assert_eq!(node.run(&listed("2026-04-01")), "2026-04-01|Q2|0|Q2");
+        assert_says(node.run(&listed("01/04/2026 to 02/04/2026")), &["0A000", "DateStyle DMY"]);
     }
 }
 
