@@ -547,6 +547,22 @@ impl CreateCapture {
         Ok(CreateCapture { allow: CreateCapture::parse(&self.definition_with(&all))?.allow, ..self.clone() })
     }
 
+    /// The tables that a class names, and the query does not read.
+    pub fn unread_tables(&self) -> BTreeSet<String> {
+        &self.relations() - &self.select.relations()
+    }
+
+    /// The same without its classes on these tables.
+    pub fn without_classes_on(&self, tables: &BTreeSet<String>) -> Result<CreateCapture> {
+        let (bare, mut kept) = (CreateCapture::parse("CREATE CAPTURE c AS SELECT 1")?, vec![]);
+        for line in self.allow.lines.chunks(1) {
+            if bare.allowing(line)?.relations().is_disjoint(tables) {
+                kept.extend_from_slice(line);
+            }
+        }
+        Ok(CreateCapture { allow: CreateCapture::parse(&self.definition_with(&kept))?.allow, ..self.clone() })
+    }
+
     /// The line of one of its parameters, widened to have this value. Absent if it has it, or if a range would have to have NULL.
     pub fn line_admitting(&self, parameter: &crate::Parameter, value: &exact::Value) -> Option<String> {
         let is_range = matches!(parameter.domain, crate::Domain::Between(..));

@@ -17,6 +17,8 @@ mod share;
 mod sink;
 mod why_not;
 
+use std::collections::BTreeSet;
+
 use algebra::Plan;
 use dataflow::{Executor, Stored, statistics};
 use exact::{Error, Result, Value, ZoneRules};
@@ -60,6 +62,13 @@ pub async fn create(
         let lines =
             crate::scenarios::lines_needed(call, create.scenarios(), (create.clone(), declaration), reads, &[]).await?;
         return Box::pin(self::create(call, scope, &create.allowing(&lines)?, &written.allowing(&lines)?)).await;
+    } else if let unread = create.unread_tables()
+        && !unread.is_empty()
+    {
+        bind(call, scope, create, &now(call))?;
+        let (mut scope, mut create, mut written) = (scope.clone(), create.clone(), written.clone());
+        leave_out(call, &unread, &mut scope, [&mut create, &mut written])?;
+        return Box::pin(self::create(call, &scope, &create, &written)).await;
     } else if create.explain {
         let definition = bind(call, scope, create, &now(call))?;
         let scope = Box::pin(external::sampled(call, scope, &definition)).await?;
@@ -72,6 +81,21 @@ pub async fn create(
     let made = Made { intent, at: now(call), definition: written.definition() };
     let bound = prepare(call.clone(), scope.clone(), create.clone(), made).await?;
     make(call, vec![bound]).await.map(|()| None)
+}
+
+/// Drops the classes on tables that the query does not read. They would pin those, which scenarios are to see as they are now.
+fn leave_out(call: &Call, unread: &BTreeSet<String>, scope: &mut Scope, forms: [&mut CreateCapture; 2]) -> Result<()> {
+    for table in unread {
+        scope.stored.remove(table);
+        call.notice(format!(
+            "the query does not read \"{table}\", so the lines on it are not needed, and are left out"
+        ));
+    }
+    for form in forms.into_iter().filter(|_| !unread.is_empty()) {
+        *form = form.without_classes_on(unread)?;
+        assert!(form.unread_tables().is_disjoint(unread), "each class has a line");
+    }
+    Ok(())
 }
 
 /// What a capture is made for, the time that it stands for, and how to make it again.

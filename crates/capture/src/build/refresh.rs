@@ -13,7 +13,7 @@ use tables::{Binding, BoundColumn, Entry, Found, Kind, Origin, with_columns};
 
 use super::artefacts::subject;
 use super::schedule::{has_its_text, has_its_views, views_read};
-use super::{Made, Previous, bind, make, now, prepare};
+use super::{Made, Previous, bind, leave_out, make, now, prepare};
 use crate::commit::Intent;
 use crate::stored::Capture;
 
@@ -178,9 +178,9 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     }
     let sent = &alter.lines[..];
     let alter = &AlterCapture { lines: [sent, &needed].concat(), ..alter.clone() };
-    let create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
-    let definition = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?.definition();
-    let tables = pinned_tables(call, old, origin, &create).await?;
+    let mut create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
+    let mut written = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?;
+    let mut tables = pinned_tables(call, old, origin, &create).await?;
     // Only the new lines are the session's.
     for line in sent.chunks(1).filter(|_| call.dates != Dates::MonthFirst) {
         let alone = CreateCapture::parse("CREATE CAPTURE c AS SELECT 1")?.allowing(line)?;
@@ -190,6 +190,10 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     }
     let altered = bind(&with_arguments(call, origin), &tables, &create, &origin.captured_at).map_err(in_definition)?;
     check_only_domains_change(Capture::named(scope, &alter.name)?.1.parameters(), &altered.declaration.parameters)?;
+    let mut unread = create.unread_tables();
+    unread.retain(|name| origin.tables.iter().all(|pinned| pinned.name != *name));
+    leave_out(call, &unread, &mut tables, [&mut create, &mut written])?;
+    let definition = written.definition();
     let made = Made { intent: Intent::Revise { old: old.entry.clone() }, at: origin.captured_at.clone(), definition };
     let bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
     make(call, vec![bound]).await.map_err(in_definition)
