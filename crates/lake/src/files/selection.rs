@@ -41,7 +41,11 @@ fn family_of(name: &str) -> String {
         (_, Some((start, rest))) if !rest.contains(|sign| matches!(sign, '$' | 'G'..='Z')) => {
             format!("{}#", start.trim_end_matches(|sign: char| sign.is_ascii_hexdigit()))
         }
-        _ => name.to_owned(),
+        // Such as `sales_#_Q#`.
+        _ => {
+            let signs = name.chars().map(|sign| if sign.is_ascii_digit() { '#' } else { sign });
+            signs.dedup_by(|a, b| [*a, *b] == ['#'; 2]).collect()
+        }
     }
 }
 

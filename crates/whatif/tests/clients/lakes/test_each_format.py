@@ -233,6 +233,7 @@ class ParquetFolders(lake.LakeTest):
             ("parts", "part-9", "part-10"),
             ("daily", "sales.20260301", "sales.20260302"),
             ("rotated", "north.parquet.1", "south.parquet.1"),
+            ("quarters", "sales_2026_Q1", "sales_2026_Q2"),
             ("dask", "a.parq", "part.parq"),
         ]:
             table = Parquet(FOLDER, numbers(1))
