@@ -15,6 +15,8 @@ pub const SIGN_IN_MESSAGE_BYTES_MAX: usize = 10_000;
 pub const HTTP_HEAD_BYTES_MAX: usize = 16 << 10;
 
 pub const STATEMENT_BYTES_MAX: usize = 2 << 20;
+/// What a message may have beside its text or parameters, such as names and closing NULs.
+pub const FRAMING_BYTES_MAX: usize = 1 << 10;
 /// One message's parameters once they are decoded. A few bytes can stand for a number of many thousand digits.
 pub const ARGUMENTS_BYTES_MAX: usize = 4 * STATEMENT_BYTES_MAX;
 /// Parameters that are this short in all take no time to speak of.

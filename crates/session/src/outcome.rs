@@ -41,6 +41,8 @@ pub struct Description {
     pub shared: BTreeMap<usize, Type>,
     /// The places of those that are integers at only some points of a sweep.
     pub widened: BTreeSet<usize>,
+    /// The places of those that some point of a sweep reads as an `integer`.
+    pub narrow: BTreeSet<usize>,
     /// Absent if the statement returns no rows.
     pub fields: Option<Vec<Field>>,
 }
@@ -54,6 +56,7 @@ impl Description {
             inferred: binder.inferred_arguments(),
             shared: binder.shared_arguments(),
             widened: BTreeSet::new(),
+            narrow: BTreeSet::new(),
             fields: None,
         }
     }
@@ -65,6 +68,7 @@ impl Description {
             let [own, other] = [&*self, there].map(|it| *it.arrays.get(&place).unwrap_or(&it.parameters[place]));
             if own != other && (own.is_integer() || other.is_integer()) {
                 self.widened.insert(place);
+                self.narrow.extend([own, other].contains(&Type::Int4).then_some(place));
             }
             widen(&mut self.parameters[place], there.parameters[place]);
             if let Some((own, other)) = self.arrays.get_mut(&place).zip(there.arrays.get(&place)) {

@@ -105,6 +105,8 @@ impl Connection {
                 Received::Request(Request::Query(_) | Request::Sync(_))
                     | Received::Refused { is_simple_query: true, .. }
             );
+            // psycopg sends one after a pipeline's `Sync`. It begins nothing.
+            let is_flush = matches!(received, Received::Request(Request::Flush(_)));
             match received {
                 Received::Request(Request::Terminate(_)) => return Err(Stop::Gone),
                 // The rest of a load that has failed.
@@ -124,7 +126,7 @@ impl Connection {
                 }
                 Received::Refused { error, .. } => self.fail(&error).await?,
             }
-            is_idle = ends_exchange;
+            is_idle = ends_exchange || (is_idle && is_flush);
             if ends_exchange {
                 if let Err(error) = self.socket.attend(self.conversation.end_implicit_block()).await? {
                     self.fail(&error).await?;

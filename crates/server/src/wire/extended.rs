@@ -259,7 +259,8 @@ impl Connection {
         if !name.is_empty() && self.portals.contains_key(name) {
             return Err(Error::new(Code::new(b"42P03"), format!("cursor \"{name}\" already exists")).into());
         }
-        if self.portals.len() >= PORTALS_MAX {
+        // The unnamed one always has room, since it is how the others are read and closed.
+        if !name.is_empty() && self.portals.len() - usize::from(self.portals.contains_key("")) >= PORTALS_MAX {
             return Err(limits::exceeded(format!("a connection can have at most {PORTALS_MAX} open cursors")).into());
         }
         Ok(())
@@ -290,7 +291,8 @@ impl Connection {
                 prepared.description.get().is_some_and(|(it, _)| it.description.shared.contains_key(&index));
             let widened = prepared.description.get().filter(|(it, _)| it.description.widened.contains(&index));
             let widened_oid = widened.map(|(described, _)| described_oid(described, index));
-            parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid, is_shared, widened_oid });
+            let is_narrow = widened.is_some_and(|(it, _)| it.description.narrow.contains(&index));
+            parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid, is_shared, widened_oid, is_narrow });
         }
         let sent_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let order = self.conversation.session.date_order();

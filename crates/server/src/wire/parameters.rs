@@ -61,13 +61,15 @@ pub struct Parameter<'a> {
     pub is_shared: bool,
     /// The type that it was described with, if some points of a sweep would read it as an integer. A value that is none has this type at all.
     pub widened_oid: Option<u32>,
+    /// Whether those points have no room for a `bigint`.
+    pub is_narrow: bool,
 }
 
 /// Their values, and about what those take.
 pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argument>, usize)> {
     let mut arguments = Vec::with_capacity(parameters.len());
     let mut total_bytes = 0;
-    for &Parameter { bytes, is_binary, oid, is_shared, widened_oid } in parameters {
+    for &Parameter { bytes, is_binary, oid, is_shared, widened_oid, is_narrow } in parameters {
         governor::checkpoint();
         let is_shared = is_shared || widened_oid.is_some();
         let argument = match argument(bytes, is_binary, oid, order)? {
@@ -76,7 +78,7 @@ pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argu
             argument => argument,
         };
         let argument = match (&argument, widened_oid) {
-            (Argument::Untyped(Some(text)), Some(oid)) if !has_only_integers(text) => {
+            (Argument::Untyped(Some(text)), Some(oid)) if !has_only_integers(text, is_narrow) => {
                 self::argument(Some(text.as_bytes()), false, oid, order)?
             }
             _ => argument,
@@ -92,10 +94,11 @@ pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argu
     Ok((arguments, total_bytes))
 }
 
-/// Whether a number, or each in an array of them, is NULL or can be read as a `bigint`.
-fn has_only_integers(text: &str) -> bool {
+/// Whether a number, or each in an array of them, is NULL or can be read as an integer of that width.
+fn has_only_integers(text: &str, is_narrow: bool) -> bool {
+    let ty = if is_narrow { Type::Int4 } else { Type::Int8 };
     let mut members = text.split(['{', ',', '}', '"']).map(str::trim);
-    members.all(|it| it.is_empty() || it.eq_ignore_ascii_case("null") || Value::parse(it, Type::Int8).is_ok())
+    members.all(|it| it.is_empty() || it.eq_ignore_ascii_case("null") || Value::parse(it, ty).is_ok())
 }
 
 fn check_size(bytes: usize) -> Result<()> {

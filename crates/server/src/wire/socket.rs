@@ -21,7 +21,7 @@ use super::{Result, Stop, violation};
 use crate::Server;
 use crate::access::Stream;
 use crate::backend;
-use crate::limits::{NOTICES_QUEUED_MAX, SIGN_IN_MESSAGE_BYTES_MAX};
+use crate::limits::{FRAMING_BYTES_MAX, NOTICES_QUEUED_MAX, SIGN_IN_MESSAGE_BYTES_MAX, STATEMENT_BYTES_MAX};
 use crate::quota::Reservation;
 
 /// A message's type and length.
@@ -144,7 +144,8 @@ impl Socket {
 
     /// Makes room for a message, and waits for all of it. One that is slow to come is refused if others need the room.
     async fn await_body(&mut self, server: &Server, body_bytes: usize) -> Result<()> {
-        let reservation = server.messages.reserve(None, body_bytes).await?;
+        let framing_bytes = body_bytes.saturating_sub(STATEMENT_BYTES_MAX).min(FRAMING_BYTES_MAX);
+        let reservation = server.messages.reserve(None, body_bytes - framing_bytes).await?;
         tokio::select! {
             biased;
             filled = self.fill(HEADER_BYTES + body_bytes) => filled?,

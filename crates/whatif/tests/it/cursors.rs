@@ -210,3 +210,12 @@ fn a_held_cursor_keeps_no_file_that_its_transaction_had_replaced_before_it() {
         try_with("listing::loose_files_max=return(0)");
     });
 }
+
+#[test]
+fn the_unnamed_portal_has_room_beside_all_the_cursors() {
+    let cursors: String = (0..64).map(|number| format!("; DECLARE c{number} CURSOR FOR SELECT 1")).collect();
+    assert_as_postgres(&[
+        (&[query(&format!("BEGIN{cursors}"))], b'Z'),
+        (&[run("FETCH c0"), run("CLOSE c0"), run("DECLARE c0 CURSOR FOR SELECT 1"), run("ROLLBACK"), sync()], b'Z'),
+    ]);
+}

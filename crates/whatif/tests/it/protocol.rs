@@ -538,6 +538,9 @@ fn a_statement_over_the_limit_is_refused_and_the_connection_goes_on() {
     let long = |bytes| format!("SELECT length('{}')", "x".repeat(bytes));
     assert_eq!(connection.run(&long(5 << 20)).unwrap().unwrap_err().code, "53400");
     assert_eq!(connection.execute(&long(1 << 20)).unwrap().scalar(), Some("1048576"));
+    let most = (2 << 20) - long(0).len();
+    connection.execute(&long(most)).map_err(|_| "2 MiB are refused").unwrap();
+    assert_eq!(connection.run(&long(most + 1)).unwrap().unwrap_err().code, "53400");
 }
 
 #[test]
@@ -625,4 +628,12 @@ fn results_without_rows_are_sent_before_their_message_ends() {
         client.send(&[query(&(sql + ENDLESS))]);
         assert_eq!(client.read().unwrap().0, tag);
     }
+}
+
+#[test]
+fn a_client_is_idle_though_a_flush_follows_its_sync() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut client = Raw::connect(&service.addresses()[0]);
+    client.send(&[query("BEGIN; SET idle_in_transaction_session_timeout = '1s'"), sync(), message(b'H', b"")]);
+    assert_eq!(client.exchange(&[], b'E').last().unwrap(), "E 25P03");
 }
