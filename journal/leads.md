@@ -19,3 +19,5 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 - A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
+- A `SEEK` with a NULL or a division by zero among its first 33 values, though it passes over later ones.
+- `UPDATE … SET (a, b) = (SELECT …)` in a scenario, with `0A000`, which the manual does not list.

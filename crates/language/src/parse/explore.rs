@@ -161,6 +161,14 @@ fn type_of_list(members: &[(Value, Option<Type>)]) -> Option<Type> {
     let mut types = members.iter().filter_map(|(_, ty)| *ty);
     let first = types.next().unwrap_or(Type::Text);
     let ty = types.try_fold(first, Type::common)?;
+    let has_a_time = |member: &(Value, Option<Type>)| {
+        let (Value::Text(text), None) = member else { return false };
+        let shown = Value::parse(text, Type::Timestamp).ok().and_then(|it| it.to_text(Type::Timestamp));
+        shown.is_some_and(|shown| shown.contains(':') && !shown.trim_end_matches(" BC").ends_with(" 00:00:00"))
+    };
+    if ty == Type::Date && members.iter().any(has_a_time) {
+        return Some(Type::Timestamp);
+    }
     // A quoted number keeps the places that it is written with.
     let has_quoted = members.iter().any(|(value, ty)| ty.is_none() && !value.is_null());
     Some(if has_quoted && ty.is_number() { Type::Numeric } else { ty })
