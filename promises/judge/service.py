@@ -26,6 +26,7 @@ def check(history, events, verdict):
     for event in events:
         if (event.kind, event.what) == ("fault", "failed disk"):
             without_disk[phases[bisect.bisect(starts, event.time) - 1]] += event.nodes
+    recoveries = [event.time for event in events if event.what == "recovery by the operator"]
     waits = {duty: [] for duty in DUTIES}
     large_waits = defaultdict(lambda: defaultdict(list))
     for call in calls:
@@ -37,7 +38,7 @@ def check(history, events, verdict):
         if call.outcome != IO_ERROR or not any(
             call.node in without_disk[phase] for phase in during
         ):
-            _check_error(call, spared, verdict)
+            _check_error(call, spared, recoveries, verdict)
         _check_refusal(call, duty, writes, verdict)
         if call.kind == "what if" and call.ok:
             waits[duty].append(call)
@@ -50,12 +51,15 @@ def check(history, events, verdict):
             verdict.hold(RECOVERS, event.kind != "breach", None, event.what)
 
 
-def _check_error(call, spared, verdict):
+def _check_error(call, spared, recoveries, verdict):
     if call.outcome in ANSWERS:
         return
     allowed = REFUSALS if call.kind in READS | VIEWS else REFUSALS | {"40003", CONFLICT}
     kept = call.outcome in allowed or call.outcome.startswith("53")
     kept = kept or (call.outcome == SENT_AWAY and not spared)
+    if (call.kind, call.outcome) == ("snapshot", CONFLICT):
+        # A recovery may have given up what an open transaction has read.
+        kept = any(call.start < time < call.end for time in recoveries)
     verdict.hold(HONEST_ERRORS, kept, call, "no such error is documented for this")
     if call.outcome == "WI002":
         complaint = f"refused before the timeout of {call.timeout_s} s"

@@ -65,6 +65,13 @@ pub struct NodeStatus {
     pub missing_copies: u64,
 }
 
+impl Health {
+    /// Whether as many nodes vote as are wanted, or else as are up.
+    pub fn has_all_voters_that_it_can(&self) -> bool {
+        self.missing_voters <= (voters_wanted(self.nodes as usize) as u64).saturating_sub(self.nodes_up)
+    }
+}
+
 /// Finds out how the nodes are.
 pub(crate) struct Monitor {
     disk: Arc<dyn Disk>,

@@ -86,9 +86,23 @@ async fn recover_voters(node: &Remote, given_up: Vec<String>) -> Result<()> {
                         "It LACKS the latest changes that were acknowledged. Look at what your last writes made.",
                 }
             );
+            report_files(node).await?;
+            await_voters(node).await;
+            return Ok(());
         }
     }
     report_files(node).await
+}
+
+/// A recovered catalog has one voter and adds the others in turn. Until it has three, the loss of any stops it again.
+async fn await_voters(node: &Remote) {
+    let deadline = Instant::now() + FOLLOWS_WITHIN;
+    while !node.health().await.is_ok_and(|health| health.has_all_voters_that_it_can()) {
+        if Instant::now() >= deadline {
+            return println!("The catalog still lacks voters. Stop no node until whatif.health has no missing_voters.");
+        }
+        sleep(POLL).await;
+    }
 }
 
 async fn report_files(node: &Remote) -> Result<()> {

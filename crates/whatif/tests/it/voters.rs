@@ -99,6 +99,26 @@ fn an_operator_recovers_the_catalog_from_three_lost_voters() -> Result<()> {
 }
 
 #[test]
+fn a_recovery_ends_only_when_every_node_that_is_left_votes() -> Result<()> {
+    let mut service = start(WHATIF, 5)?;
+    await_health(&service, 4)?;
+    let via = service.connect(4)?.execute("SELECT max(address) FROM whatif.nodes")?;
+    (0..3).try_for_each(|node| service.kill(node))?;
+    for node in 0..3 {
+        fs::remove_dir_all(service.data(node).join("voter"))?;
+        service.restart(node)?;
+    }
+    let output = Command::new(WHATIF)
+        .args(["cluster", "recover", "--via", via.scalar().context("no node")?, "--credentials"])
+        .arg(service.data(0).with_file_name("credentials"))
+        .output()?;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("goes on from the log"), "{output:?}");
+    let idle = service.connect(4)?.execute("SELECT count(*) FROM whatif.nodes WHERE state = 'up' AND NOT voter")?;
+    assert_eq!(idle.scalar(), Some("0"), "{output:?}");
+    Ok(())
+}
+
+#[test]
 fn a_rolling_restart_under_load_refuses_no_scenario_and_loses_no_write() -> Result<()> {
     const NODES: usize = 5;
     let mut service = start(WHATIF, NODES)?;
