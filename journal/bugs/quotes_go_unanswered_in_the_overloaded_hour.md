@@ -28,7 +28,11 @@ A third, on cd0d531d at a load of 100 to 390, was watched with `pg_stat_activity
 **Fix.** A scenario waits for baselines at most ten times its `queue_timeout`, and for slices not at all while a line is too long. It then does without, and they are made in the background. The sender is unchanged.
 
 **The check still fails on a busy machine.** A fourth run, with that fix and at a load of 110 to 190, sent 2.82 times the traffic. It had 70,687 answers and 26,302 refusals. No `retain_those_at_risk` waited over 27 s, and no analyst over 38 s.
-But 1,518 `every_bill` and three quotes timed out, each after changing its node at least 18 times. The check has yet to run with the fix on an idle machine.
+But 1,518 `every_bill` and three quotes timed out, each after changing its node at least 18 times.
+
+**It also fails on sixteen cores of its own.** A fifth run, on 52307c00, sent 3.36 times the traffic. It had 87,627 answers, 25,478 refusals with `53000` and 1,753 with `WI002`.
+All batches were committed, after up to 118 s. No node passed 933 MiB, and all were whole and idle when the driver ended.
+But 2,219 `every_bill` and 612 quotes timed out, and the sender changed nodes 230,511 times. Whether only the sender is at fault is not proved.
 
 **Test.** `evaluator::a_short_baseline_is_waited_for_only_so_long`, and that check.
 
