@@ -2,7 +2,7 @@
 
 State: mended
 Class: security
-Found by: not recorded
+Found by: a reading of the documents of 0.4 (by a model), which admitted it. Who first saw it was not recorded
 
 **How it showed.** The log is a full pipe. An administrator's query of a system view is answered, and after a kill it has no line. The line of another statement's end can be lost too. It is what remains of [an earlier bug](killed_node_loses_lines_queued_for_a_pipe.md).
 

@@ -2,7 +2,7 @@
 
 State: mended
 Class: wrong
-Found by: not recorded
+Found by: a reading of the documents of 0.4 (by a model), which admitted it. Who first saw it was not recorded
 
 **How it showed.** A bonus is paid only at prices of 510 to 515. From 0 to 1,000, the verdict is `unreachable`. The manual admits it (E18).
 

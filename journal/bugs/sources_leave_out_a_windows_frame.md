@@ -2,7 +2,7 @@
 
 State: mended
 Class: wrong
-Found by: not recorded
+Found by: a reading of the documents of 0.4 (by a model), which admitted it. Who first saw it was not recorded
 
 **How it showed.** A running total is made of three days, and `sources()` gives only the last. As a join, the same total gives all three. The manual admits it (E17).
 
