@@ -18,6 +18,7 @@ use crate::commit::write::Write;
 use crate::config::Config;
 use crate::context::{RETRY_AFTER, UNREACHABLE_TIMEOUT};
 use crate::control::health::NodeStatus;
+use crate::control::parting;
 use crate::control::{fitness, retirement};
 use crate::disk::blocking;
 use crate::file::SegmentFile;
@@ -27,7 +28,6 @@ use crate::gather::task::{Handler, Task};
 use crate::machine::Machine;
 use crate::node::Node;
 use crate::placement::{Member, losses_survived, voters_for_a_change};
-use crate::replication::given_up;
 use crate::transport::grpc;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
@@ -558,8 +558,9 @@ impl Cluster {
     }
 
     /// Has the nodes delete the files of the writes that a recovery has given up, and those that are kept for a member which is away.
-    pub async fn renounce_given_up_files(&self) -> Result<()> {
-        self.timed(given_up::renounce(&self.node.catalog)).await
+    /// Of those, the manifests that `spares` picks may stay.
+    pub async fn renounce_given_up_files(&self, spares: impl Fn(&Snapshot) -> bool) -> Result<()> {
+        self.timed(Box::pin(parting::let_go(&self.node.catalog, &self.node.manifests, spares))).await
     }
 
     /// A blocking `std::io::Write` for a segment to be staged.

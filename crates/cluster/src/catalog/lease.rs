@@ -35,7 +35,7 @@ use crate::{Error, Result};
 /// A node that has had no reader for so long is a bystander.
 const BYSTANDER_AFTER: Duration = Duration::from_secs(120);
 /// Keeps a heartbeat to a few kilobytes, however many names change beside an open transaction.
-const PINS_LISTED_MAX: usize = 64;
+pub(crate) const PINS_LISTED_MAX: usize = 64;
 
 /// This node's way to the catalog: transactions, and a cached view that the lease lets it trust.
 pub(crate) struct CatalogClient {

@@ -499,7 +499,7 @@ impl Controller<'_> {
 
     async fn hold_for(&mut self, partings: &[Parting], view: &View, purged: Revision) -> Result<()> {
         let is_named = |(stamp, _, it): &&(Revision, _, Superseded)| {
-            *stamp > purged && partings.iter().any(|parting| parting.may_name(it.manifest, *stamp))
+            *stamp >= purged && partings.iter().any(|parting| parting.may_name(it.manifest, *stamp))
         };
         let named = Vec::from_iter(view.state.superseded.iter().filter(is_named));
         self.held = named.iter().map(|(.., it)| self.catalog.pins.pin(it.manifest)).collect();

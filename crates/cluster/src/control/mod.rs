@@ -7,6 +7,6 @@ pub(crate) mod fitness;
 pub(crate) mod health;
 pub(crate) mod links;
 pub(crate) mod lookout;
-mod parting;
+pub(crate) mod parting;
 pub(crate) mod retirement;
 pub(crate) mod watchdog;

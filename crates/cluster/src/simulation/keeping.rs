@@ -16,7 +16,9 @@ use super::{
     CALM_BETWEEN_ROUNDS, HEALS_WITHIN, ROUNDS, await_copies, await_tidy, describe, fewest_copies, for_each_seed,
 };
 use super::{healthy, paused_runtime};
+use crate::catalog::lease::PINS_LISTED_MAX;
 use crate::catalog::{Keys, Transaction, record};
+use crate::control::parting::let_go;
 use crate::control::retirement::retire;
 use crate::node::Node;
 use crate::placement::COPIES;
@@ -644,6 +646,43 @@ async fn what_had_a_name_when_a_voter_fell_silent_keeps_its_copies_while_that_ma
         sleep(MINUTE / 4).await;
         assert!(old.iter().all(|segment| world.copies_of(segment) == 0), "{way_out}");
     }
+}
+
+/// There are more of them than a heartbeat lists, and the purged one lies among them.
+#[tokio::test(start_paused = true)]
+async fn what_a_purge_spares_stays_for_a_silent_voter_until_another_does_not() {
+    let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, Some(Traffic::default())).await;
+    let writer = node(&world, 6);
+    let (mut files, mut manifests) = (vec![], vec![]);
+    let names = Vec::from_iter((0..PINS_LISTED_MAX + 5).map(|number| number.to_string()));
+    for name in &names {
+        files.push(load(&writer, name).await);
+        manifests.push(writer.manifests.lookup(name).await.unwrap().unwrap().id());
+    }
+    sleep(MINUTE / 6).await;
+    world.kill(4);
+    sleep(MINUTE).await;
+    for name in &names {
+        drop_name(&writer, name).await;
+    }
+    let purge = async |purged: usize| {
+        let_go(&writer.catalog, &writer.manifests, |it| it.id() != manifests[purged]).await.unwrap();
+    };
+    let check = async |is_gone: fn(usize) -> bool| {
+        sleep(MINUTE / 4).await;
+        for (number, files) in files.iter().enumerate() {
+            let is_right = |copies| if is_gone(number) { copies == 0 } else { copies >= COPIES };
+            assert!(files.iter().all(|file| is_right(world.copies_of(file))), "{number}");
+        }
+    };
+    // Each would spare what the others let go.
+    purge(1).await;
+    join_all([2, 3].map(&purge)).await;
+    check(|number| (1..=3).contains(&number)).await;
+    purge(0).await;
+    check(|number| number <= 3).await;
+    world.mend();
+    check(|_| true).await;
 }
 
 #[tokio::test(start_paused = true)]

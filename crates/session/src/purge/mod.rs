@@ -9,10 +9,12 @@
 
 mod unattended;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use algebra::Distribution;
 use capture::build;
+use cluster::Snapshot;
 use exact::{Code, Error, Expr, Function, Result, Value};
 use language::{Name, is_temporary};
 use load::Loader;
@@ -125,11 +127,17 @@ async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<Second
 }
 
 /// Has the cluster keep no files for another catalog. That is due again after the refreshes, since a node may fall silent during them.
+///
+/// Only the older versions of other tables are spared, and only while those exist, so that they can be purged in their turn.
 async fn release_files(call: &Call, purged: &[PinnedTable]) -> Result<()> {
     if purged.iter().all(|next| is_temporary(&next.name)) {
         return Ok(());
     }
-    call.dataflow.cluster.renounce_given_up_files().await.map_err(from_cluster)
+    let entries = afresh(call).transaction.entries().await.unwrap_or_default();
+    let is_other = |entry: &&Arc<Entry>| entry.kind() == Kind::Table && purged.iter().all(|next| next.id != entry.id);
+    let others = BTreeSet::from_iter(entries.iter().filter(is_other).map(|entry| entry.id));
+    let spares = |manifest: &Snapshot| Entry::of(manifest).is_ok_and(|old| others.contains(&old.id));
+    call.dataflow.cluster.renounce_given_up_files(spares).await.map_err(from_cluster)
 }
 
 /// Those that were made from older versions than these.
