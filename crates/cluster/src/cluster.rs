@@ -406,7 +406,7 @@ impl Cluster {
 
     /// How many more bytes fit, counted for one copy.
     pub async fn available_bytes(&self) -> Result<u64> {
-        self.node.monitor.available_bytes().await
+        self.timed(self.node.monitor.available_bytes()).await
     }
 
     /// What a name stands for. No I/O in the usual case.

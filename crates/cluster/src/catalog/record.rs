@@ -83,7 +83,8 @@ pub fn cluster_key(cluster: u64) -> String {
 }
 
 /// An absent key has the stamp 0 both before it is made and after it is removed. This one's stamp tells the two apart.
-/// Many values share it, so that there are no more than 256. A node that changes values without a [`WriteRecord`] needs it.
+/// Many values share it, so that there are no more than 256. A node that changes values without a [`WriteRecord`] needs it,
+/// and so does the making of such a record.
 pub fn removal_key(value_key: &str) -> String {
     format!("{REMOVALS}{}", super::ledger::checksum(value_key, &[]) as u8)
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::pending::InterruptedWrite;
 use crate::catalog::lease::CatalogClient;
-use crate::catalog::record::{Heartbeat, WriteRecord, WriteState};
+use crate::catalog::record::{Heartbeat, Revision, WriteRecord, WriteState};
 use crate::catalog::snapshot::{Manifest, Snapshot};
 use crate::catalog::{Read, Transaction, record};
 use crate::context::Context;
@@ -46,6 +47,8 @@ pub(crate) struct Committer {
     pub(super) replicator: Arc<Replicator>,
     pub(super) trees: Arc<Trees>,
     pub(super) begun: AtomicU64,
+    /// Of each [`record::removal_key`], when a write last read it.
+    pub(super) removal_stamps: Mutex<BTreeMap<String, Revision>>,
     /// Each statement that is to write has a clone.
     pub writers: Arc<()>,
     /// Swaps of one name from this node take turns rather than defeat each other.
@@ -67,6 +70,7 @@ impl Committer {
             replicator: replicator.clone(),
             trees: trees.clone(),
             begun: AtomicU64::default(),
+            removal_stamps: Mutex::default(),
             writers: Arc::default(),
             turns: Default::default(),
         })

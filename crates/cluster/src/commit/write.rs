@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::change::{Promise, Swap, Unnamed};
 use super::committer::{Committer, SWAPS_MAX, check_size, contended, step, unknown};
@@ -30,6 +30,8 @@ const TIDY_FOR: Duration = Duration::from_secs(2);
 const DECLARED_BYTES_MAX: usize = 256 << 10;
 /// Longer than it takes to give a silent one up.
 const HOLDERS_AWAITED_FOR: Duration = Duration::from_secs(2);
+/// No transaction is sent again for being overdue any sooner.
+const COPIED_AFTER: Duration = Duration::from_millis(100);
 
 /// A running write. If it is dropped, the node's heartbeats stop naming it and the controller fails it.
 pub struct Write {
@@ -42,6 +44,8 @@ pub struct Write {
     pub(crate) timeout: Timeout,
     /// Whether the catalog has not answered its last swap, which may then still be on its way.
     is_swap_unanswered: bool,
+    /// Whether a copy of the transaction that made its record may still be on its way.
+    may_begin_again: bool,
     /// To find them anew in each attempt would leave others the time to defeat every swap.
     slow_holders: Mutex<BTreeSet<NodeId>>,
     /// See [`Write::keep_for_a_reader`].
@@ -375,8 +379,37 @@ impl Write {
         record.ok_or_else(forgotten)
     }
 
+    /// Makes the record. A copy of that transaction which arrives once the record is removed would make it again, to be listed as
+    /// failed. So it expects the stamp of a [`record::removal_key`], which [`Write::tidy`] changes.
+    pub(crate) fn beginning(&self, removal_stamp: Revision) -> Transaction {
+        let absent = Transaction::default().expect(&self.key, 0).expect(&record::removal_key(&self.key), removal_stamp);
+        absent.put(&self.key, &self.record)
+    }
+
+    /// Sends that until it has guessed the stamp.
+    async fn make_record(&mut self) -> Result<Outcome> {
+        let (key, removal, stamps) = (&self.key, record::removal_key(&self.key), &self.committer.removal_stamps);
+        for _ in 0..SWAPS_MAX {
+            let known = stamps.lock().get(&removal).copied().unwrap_or(0);
+            let begin = self.beginning(known);
+            let begin = begin.read(Read::Stamp, key).read(Read::Stamp, &removal).read(Read::Stamp, record::MAP);
+            let sent = Instant::now();
+            let outcome = self.committer.catalog.transact(&begin).await?;
+            stamps.lock().insert(removal.clone(), outcome.stamp(&removal));
+            if outcome.found.contains_key(key) || outcome.stamp(&removal) == known {
+                self.may_begin_again = sent.elapsed() >= COPIED_AFTER;
+                return Ok(outcome);
+            }
+        }
+        Err(contended(&self.record.name))
+    }
+
     /// Tells whether the catalog has answered.
     async fn tidy(&self, transaction: &Transaction) -> bool {
+        let transaction = &match self.may_begin_again {
+            true => transaction.clone().set(&record::removal_key(&self.key), Some(Bytes::new())),
+            false => transaction.clone(),
+        };
         let is_answered = matches!(timeout(TIDY_FOR, self.committer.catalog.transact(transaction)).await, Ok(Ok(_)));
         if !is_answered {
             tracing::warn!(name = self.record.name, "the record of a write is left to the controller");
@@ -410,7 +443,6 @@ impl Committer {
             other_keys,
             may_quote_a_row: false,
         };
-        let begin = Transaction::default().expect(&key, 0).put(&key, &record).read(Read::Stamp, &key);
         // Heartbeats name the write before the catalog knows it, so the controller never takes it for abandoned.
         let timeout = Timeout::new(self.context.unreachable_timeout());
         let mut write = Write {
@@ -421,11 +453,12 @@ impl Committer {
             stamp: 0,
             timeout,
             is_swap_unanswered: false,
+            may_begin_again: false,
             slow_holders: Mutex::default(),
             unnamed: Vec::new(),
         };
         write.set_progress(0.0);
-        let outcome = self.catalog.transact(&begin.read(Read::Stamp, record::MAP)).await?;
+        let outcome = write.make_record().await?;
         write.id = WriteId(outcome.found.get(&write.key).ok_or_else(|| contended(name))?.created);
         write.stamp = write.id.0;
         // Or its first step might wait for a node that has just left.

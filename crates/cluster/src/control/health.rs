@@ -372,8 +372,20 @@ impl Monitor {
         Ok(incomplete)
     }
 
-    /// Shards are spread evenly, but one full disk only sends its copies to substitutes, so the median decides.
+    /// Waits for a node that answers.
     pub async fn available_bytes(&self) -> Result<u64> {
+        let context = &self.catalog.context;
+        let (deadline, mut backoff) = (Instant::now() + context.unreachable_timeout(), context.settings.backoff());
+        loop {
+            let available = self.available_bytes_now().await;
+            if available.is_ok() || !backoff.pause_until(deadline).await {
+                return available;
+            }
+        }
+    }
+
+    /// Shards are spread evenly, but one full disk only sends its copies to substitutes, so the median decides.
+    async fn available_bytes_now(&self) -> Result<u64> {
         let view = self.catalog.view();
         let replies = self.ask_all(&view, Request::FreeBytes).await.into_values();
         let free = replies.filter_map(|reply| if let Reply::FreeBytes(bytes) = reply { Some(bytes) } else { None });

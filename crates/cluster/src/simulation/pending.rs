@@ -105,3 +105,24 @@ async fn a_write_that_is_stuck_on_a_stalled_disk_is_pending_but_not_worth_waitin
     let view = world.serving(0).unwrap().catalog.refresh().await.unwrap();
     assert!(Pending::of(&view.state).names.contains("scheduled") && Pending::of_well_nodes(&view).names.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_its_beginning_does_not_list_a_committed_write_as_failed() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 5, false).await;
+    // So many that some share a removal key, of which their node has an old stamp.
+    for index in (0..5).cycle().take(60) {
+        let node = world.serving(index).unwrap();
+        world.harm(index, |machine| machine.is_paused = true);
+        let resume = async {
+            sleep(Duration::from_millis(500)).await;
+            world.harm(index, |machine| machine.is_paused = false);
+        };
+        let write = tokio::join!(biased; node.committer.begin("first", Bytes::new()), resume).0.unwrap();
+        let mut copy = write.beginning(0);
+        let (removal, stamp) = copy.expected.last_mut().unwrap();
+        *stamp = world.catalog.lock().get(removal).map_or(0, |stored| stored.stamp);
+        write.commit(vec![], async |_| Ok(Decision::of("first", Change::Keep))).await.unwrap();
+        crate::catalog::Keys::run(&mut *world.catalog.lock(), &copy).unwrap();
+        assert!(node.committer.write_statuses().await.unwrap().is_empty());
+    }
+}

@@ -126,3 +126,15 @@ async fn while_the_catalog_is_away_a_new_sender_is_served_and_waits_only_once() 
     }
     assert!(began.elapsed() < Duration::from_millis(400), "{:?}", began.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_nobody_tells_of_free_room_waits_out_its_timeout() {
+    let world = World::found_with(SeedableRng::seed_from_u64(0), 6, false).await;
+    let asking = node(&world, 5);
+    crate::control::fitness::leave(&asking.catalog).await;
+    assert!(!asking.catalog.view().is_up());
+    (0..5).for_each(|index| world.kill(index));
+    let (began, patience) = (tokio::time::Instant::now(), Duration::from_secs(60));
+    assert!(crate::context::UNREACHABLE_TIMEOUT.scope(patience, asking.monitor.available_bytes()).await.is_err());
+    assert!(began.elapsed() >= patience, "{:?}", began.elapsed());
+}
