@@ -75,6 +75,7 @@ pub struct NodeFlags {
 
 pub fn run(flags: &NodeFlags) -> Result<()> {
     process::run(LOG_FILTER, async {
+        process::outlast_hangups()?;
         match Node::start(flags, Larkspur::default()).await {
             // With success, so that it is not started again and again.
             Err(refusal) if cluster::has_retired(&flags.data) => {

@@ -98,6 +98,11 @@ fn watch_for_panics() {
     }));
 }
 
+/// SIGHUP has PostgreSQL read its settings again, and a node has none to read. Unlike `SIG_IGN`, a handler is not passed on to etcd.
+pub fn outlast_hangups() -> Result<()> {
+    Ok(signal(SignalKind::hangup()).map(drop)?)
+}
+
 /// Waits for SIGTERM or SIGINT. One that comes between two waits ends the second.
 pub async fn stop_signal() -> Result<()> {
     static SIGNALS: tokio::sync::Mutex<Option<[tokio::signal::unix::Signal; 2]>> = tokio::sync::Mutex::const_new(None);
@@ -119,7 +124,13 @@ mod tests {
     use nix::sys::signal::{Signal, raise};
     use tokio::time::{sleep, timeout};
 
-    use super::stop_signal;
+    use super::{outlast_hangups, stop_signal};
+
+    #[tokio::test]
+    async fn a_hangup_does_not_end_the_process() {
+        outlast_hangups().unwrap();
+        raise(Signal::SIGHUP).unwrap();
+    }
 
     #[tokio::test]
     async fn a_signal_between_two_waits_is_not_lost() {
