@@ -19,5 +19,5 @@ A held manifest of which no node has a copy stops all collection, as a named one
 
 No parting is stored. A new controller finds the voter silent anew, and so also keeps what has been named since.
 
-**What goes first.** A cluster cannot tell a cut from a death, and two promises hold beside a dead voter. A `PURGE` erases, and a drop makes room on full disks. So a purge lets go of all that is kept by then, and nothing is kept
+**What goes first.** A cluster cannot tell a cut from a death, and two promises hold beside a dead voter. A `PURGE` erases, and a drop makes room on full disks. So a purge lets go of all that is kept by then, [but for other tables' versions](bugs/purge_on_a_given_up_side_frees_other_tables_files.md), and nothing is kept
 while half of the nodes have under 1 GiB to spare, or too few have that for a write's copies. To keep the files then would break those promises after any single loss, for the sake of a recovery that the manual warns against.

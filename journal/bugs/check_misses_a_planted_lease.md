@@ -10,6 +10,6 @@ Found by: `promises/planted/run`, seed 1
 
 **Fix.** None was tried.
 
-**Test.** `promises/planted/run lease-from-the-answer`.
+**Test.** `promises/planted/run lease-from-the-answer`. It needs a build of its own, and misses only by chance, so no quick test is expected to fail.
 
 **Cost.** None.

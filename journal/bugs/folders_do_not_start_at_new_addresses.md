@@ -10,6 +10,7 @@ Found by: a tester of the operator's commands
 
 **Fix.** None was tried. A recovery could take such a log as its last resort, but must not make a second catalog of copies beside their running originals.
 By reading, such a catalog would have their cluster's id and a later epoch, and would call the former addresses. Originals that were only cut off would then stop, or give their logs up. So it would also need a new id, in the catalog and in every folder.
+That id is what keeps a node from deleting its files on the word of another cluster's catalog. To rewrite it, safely across a crash, risks data to mend a fault that loses none.
 
 **Way round.** Move one node at a time with `--moved-from`, or back up and restore.
 

@@ -9,7 +9,7 @@ the table was as before the cut, but some of its files were gone. The command sa
 
 **Cause.** A side that was never recovered collects as usual. It takes all three copies of a file beyond the cut, and a recovery beside a catalog that still runs.
 
-**Fix.** While a voter is silent and not retired, the controller [holds all that had a name when it fell silent](../files-for-a-silent-voter.md). Two things end that early, and then the files [still go](purge_on_a_given_up_side_frees_other_tables_files.md):
+**Fix.** While a voter is silent and not retired, the controller [holds all that had a name when it fell silent](../files-for-a-silent-voter.md). Two things end that early, and then the files [still go](given_up_side_frees_files_to_erase_or_make_room.md):
 a `PURGE`, and a want of room for writes.
 
 **Test.** `what_had_a_name_when_a_voter_fell_silent…` in `cluster/src/simulation/keeping.rs`, and `bugs/timed/giving_a_side_up_loses_files_that_it_had_replaced.py`.

@@ -1,18 +1,16 @@
-# Giving a side up can leave a table unreadable, if that side has purged or run out of room
+# Giving a side up left a table unreadable, if that side had purged another
 
-State: open
+State: mended
 Class: lost
 Found by: the author of [the fix](giving_a_side_up_loses_files_that_it_had_replaced.md) that it remains of (a model)
 
 **How it showed.** Half of a cut cluster was recovered. The other half truncated a table, purged another, and was given up. The first table's files were gone.
 
-**Cause.** A purge frees all that is [kept for a silent voter](../files-for-a-silent-voter.md), and so do disks that run short.
+**Cause.** A purge freed all that is [kept for a silent voter](../files-for-a-silent-voter.md).
 
-**Fix.** None is possible for the purged rows, nor for full disks: that side sees just what it would if the voter were dead, and must then erase, and make room.
-A purge could spare other tables. That was not tried. The controller knows a manifest only by its last name, and would have to tell which were versions, pins or captures of the purged table.
+**Fix.** While a node is not up, a purge spares the older versions of other tables that still exist. It lists them anew in the transaction that frees the rest, so whatever it has not judged goes as before.
+[Some files still go](given_up_side_frees_files_to_erase_or_make_room.md).
 
-**Way round.** If the first recovery has listed a table that you need, keep the other side, or stop your own and back the other up first.
+**Test.** `what_a_purge_spares…` in `cluster/src/simulation/keeping.rs`, and `bugs/timed/purge_on_a_given_up_side_frees_other_tables_files.py`.
 
-**Test.** `bugs/open/lost/purge_on_a_given_up_side_frees_other_tables_files.py`.
-
-**Cost.** None.
+**Cost.** A purge reads all entries twice more. Beside a dead voter, it no longer frees the space of other tables' older versions.

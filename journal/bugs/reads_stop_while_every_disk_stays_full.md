@@ -32,7 +32,8 @@ An operator can prevent it, by mounting a file system of its own at `voter` in e
 15,000 entries that the script then made. A node cannot arrange that for itself, since it may not mount.
 
 The first step covers only leases that writes renew. On etcd 3.4.23, 100 keep-alives of etcd's own leases and 100 linearizable reads added no entry to the log.
-So renewing without entries is a fix that has not been tried.
+So renewing without entries is a fix that has not been tried. It is no small one: a heartbeat also tells what its node has seen and still reads, and the controller marks a node down by a compare-and-swap on its stamp.
+Freshness and collection both rest on that.
 
 Nor is it the only one. The voters' nodes could promise in memory that nothing is committed, and every voter wait out such a
 promise when it starts. That would be a second kind of lease, on which the freshness of every answer would rest. It has not been tried: a recovery from one voter would have to wait out

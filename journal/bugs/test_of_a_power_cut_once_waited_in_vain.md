@@ -10,6 +10,6 @@ Found by: a run of the tests
 
 **Fix.** In the round with one wiped disk, the test now does without the recovery if four voters resume and log that they are six. It demands the same answers. A second reader (a model) found a first version weaker, which did not ask for six, and proposed this one. No run is known to have taken that branch.
 
-**Test.** That test.
+**Test.** That test. It failed once, so none is expected to fail.
 
 **Cost.** None.

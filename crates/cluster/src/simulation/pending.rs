@@ -112,12 +112,14 @@ async fn a_late_copy_of_its_beginning_does_not_list_a_committed_write_as_failed(
     // So many that some share a removal key, of which their node has an old stamp.
     for index in (0..5).cycle().take(60) {
         let node = world.serving(index).unwrap();
-        world.harm(index, |machine| machine.is_paused = true);
-        let resume = async {
-            sleep(Duration::from_millis(500)).await;
-            world.harm(index, |machine| machine.is_paused = false);
+        // Each of its transactions is slow.
+        let mut beginning = std::pin::pin!(node.committer.begin("first", Bytes::new()));
+        let write = loop {
+            match futures::FutureExt::now_or_never(&mut beginning) {
+                Some(write) => break write.unwrap(),
+                None => sleep(Duration::from_millis(100)).await,
+            }
         };
-        let write = tokio::join!(biased; node.committer.begin("first", Bytes::new()), resume).0.unwrap();
         let mut copy = write.beginning(0);
         let (removal, stamp) = copy.expected.last_mut().unwrap();
         *stamp = world.catalog.lock().get(removal).map_or(0, |stored| stored.stamp);
