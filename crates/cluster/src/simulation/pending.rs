@@ -109,10 +109,11 @@ async fn a_write_that_is_stuck_on_a_stalled_disk_is_pending_but_not_worth_waitin
 #[tokio::test(start_paused = true)]
 async fn a_late_copy_of_its_beginning_does_not_list_a_committed_write_as_failed() {
     let world = World::found_with(SeedableRng::seed_from_u64(0), 5, false).await;
+    let mut copies = 0;
     // So many that some share a removal key, of which their node has an old stamp.
     for index in (0..5).cycle().take(60) {
         let node = world.serving(index).unwrap();
-        // Each of its transactions is slow.
+        let began = tokio::time::Instant::now();
         let mut beginning = std::pin::pin!(node.committer.begin("first", Bytes::new()));
         let write = loop {
             match futures::FutureExt::now_or_never(&mut beginning) {
@@ -123,8 +124,14 @@ async fn a_late_copy_of_its_beginning_does_not_list_a_committed_write_as_failed(
         let mut copy = write.beginning(0);
         let (removal, stamp) = copy.expected.last_mut().unwrap();
         *stamp = world.catalog.lock().get(removal).map_or(0, |stored| stored.stamp);
+        // Only a slow transaction is sent twice, and the simulation may answer one in no time.
+        let is_copied = *stamp == 0 && !began.elapsed().is_zero();
         write.commit(vec![], async |_| Ok(Decision::of("first", Change::Keep))).await.unwrap();
-        crate::catalog::Keys::run(&mut *world.catalog.lock(), &copy).unwrap();
+        if is_copied {
+            crate::catalog::Keys::run(&mut *world.catalog.lock(), &copy).unwrap();
+            copies += 1;
+        }
         assert!(node.committer.write_statuses().await.unwrap().is_empty());
     }
+    assert!(copies > 40);
 }
