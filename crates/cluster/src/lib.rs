@@ -55,6 +55,7 @@ mod voters;
 pub use catalog::epitaphs::Epitaph;
 pub use catalog::migration;
 pub use catalog::proposal::Weight;
+pub use catalog::record::INTERRUPTED;
 pub use catalog::snapshot::Snapshot;
 pub use cluster::Cluster;
 pub use commit::change::{Change, Decision};

@@ -491,8 +491,8 @@ impl Session {
                 None => self.attempt(&call, &loader, statement).await,
                 Some(held) => held.during(self.attempt(&call, held.loader(), statement).boxed()).boxed().await,
             };
-            let has_lost = outcome.as_ref().is_err_and(|error| error.code == CONFLICT);
-            if !(has_lost && call.is_autocommit) || attempts == attempts_max(&statement.command) {
+            let conflict = outcome.as_ref().err().filter(|error| error.code == CONFLICT && call.is_autocommit);
+            if conflict.is_none_or(|conflict| attempts >= attempts_max(&statement.command, conflict)) {
                 return outcome;
             }
             // An analyst could make a statement as slow as they like, and keep defeating it.

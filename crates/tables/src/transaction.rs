@@ -81,8 +81,8 @@ impl Savepoint {
 }
 
 fn of_another_history() -> exact::Error {
-    let message = "could not serialize access: the cluster was restored or recovered since the transaction began";
-    exact::Error::new(crate::CONFLICT, message).with_hint("Nothing was changed. It is safe to try again.")
+    exact::Error::new(crate::CONFLICT, crate::errors::OF_ANOTHER_HISTORY)
+        .with_hint("Nothing was changed. It is safe to try again.")
 }
 
 impl Transaction {

@@ -219,7 +219,7 @@ impl WriteRecord {
 }
 
 /// How the reason begins for a write that [`WriteRecord::was_interrupted`].
-pub(crate) const INTERRUPTED: &str = "it was interrupted on its coordinator";
+pub const INTERRUPTED: &str = "it was interrupted on its coordinator";
 
 /// A write leaves `Running` once, by a compare-and-swap, to fail or be proposed. What is proposed will be committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

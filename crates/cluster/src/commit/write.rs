@@ -375,7 +375,7 @@ impl Write {
     fn record_in(&self, outcome: &Outcome) -> Result<WriteRecord> {
         let is_ours = outcome.found.get(&self.key).is_some_and(|stored| stored.created == self.id.0);
         let record: Option<WriteRecord> = outcome.get(&self.key)?.filter(|_| is_ours);
-        let forgotten = || Error::Aborted("the write was interrupted for so long that the catalog forgot it".into());
+        let forgotten = || Error::Aborted(format!("{INTERRUPTED} for so long that the catalog forgot it"));
         record.ok_or_else(forgotten)
     }
 

@@ -31,12 +31,14 @@ fn is_dated(ty: Type) -> bool {
     matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz)
 }
 
-/// Whether some run of numbers in the text, such as `01/04/2026` or `1.4`, begins with what can be a day and a month.
+/// Whether some run of numbers in the text, such as `01/04` or `1.4.2026`, begins with what can be a day and a month.
+/// A band or a fraction, such as `18-25` or `1.05`, does not.
 pub(super) fn may_have_a_day_first(text: &str) -> bool {
     const SIGNS: [char; 5] = ['/', '-', '.', ',', ' '];
     text.split(|it: char| !it.is_ascii_digit() && !SIGNS.contains(&it)).any(|run| {
         let mut numbers = run.split(SIGNS).filter(|it| !it.is_empty()).map(str::parse::<u32>);
         matches!((numbers.next(), numbers.next()), (Some(Ok(1..=31)), Some(Ok(1..=31))))
+            && (run.contains('/') || numbers.next().is_some())
     })
 }
 

@@ -63,11 +63,13 @@ impl Writes {
 }
 
 /// How often the command is run while it keeps conflicting with others, if it is a transaction of its own.
-pub(crate) fn attempts_max(command: &Command) -> u32 {
+pub(crate) fn attempts_max(command: &Command, conflict: &exact::Error) -> u32 {
     match command {
         Command::Backup { .. } | Command::Restore { .. } => 1,
-        // Each attempt may take hours, and is listed as failed.
-        Command::CreateCapture(_) | Command::RefreshCapture(_) | Command::AlterCapture(_) => 5,
+        // Each attempt may take hours, and is listed as failed. One that is listed as interrupted must stay failed.
+        Command::CreateCapture(_) | Command::RefreshCapture(_) | Command::AlterCapture(_) => {
+            if tables::is_interruption(conflict) { 1 } else { 5 }
+        }
         _ => 50,
     }
 }

@@ -211,6 +211,26 @@ fn a_paused_node_never_answers_from_a_capture_that_was_replaced_or_dropped() -> 
 }
 
 #[test]
+fn a_capture_that_is_listed_as_interrupted_never_commits() -> Result<()> {
+    let service = start(WHATIF, 5)?;
+    await_health(&service, 0)?;
+    let (mut watcher, mut sleeper) = (service.connect(0)?, service.connect(4)?);
+    let slow = "CREATE CAPTURE slow AS SELECT max(md5(repeat((a.id + b.id)::text, 200))) FROM numbers a, numbers b";
+    let capturing = std::thread::spawn(move || sleeper.run(slow));
+    let mut is_listed_as = |state: &str| {
+        let listed = format!("SELECT count(*) > 0 FROM whatif.captures WHERE name = 'slow' AND state = '{state}'");
+        watcher.execute(&listed).is_ok_and(|rows| rows.scalar() == Some("t"))
+    };
+    crate::governing::eventually("it runs", || is_listed_as("running"));
+    service.pause(4)?;
+    crate::governing::eventually("it is given up", || is_listed_as("failed"));
+    service.resume(4)?;
+    assert_eq!(capturing.join().unwrap()?.err().map(|refusal| refusal.code).as_deref(), Some("40001"));
+    assert!(!is_listed_as("committed"));
+    Ok(())
+}
+
+#[test]
 fn a_scenario_is_refused_while_all_copies_of_a_shard_are_away() -> Result<()> {
     let mut service = start(WHATIF, NODES)?;
     let staying = five_voters(&service)?;

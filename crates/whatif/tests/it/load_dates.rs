@@ -181,6 +181,7 @@ fn with_the_day_first_no_part_of_a_sweeps_text_becomes_a_date() {
             format!("WHAT IF (SCENARIO s) SWEEP $d IN ('{text}'), $q IN ('Q2') SELECT count, $q AS label FROM c")
         };
         assert_eq!(node.run(&listed("2026-04-01")), "2026-04-01|Q2|0|Q2");
+        assert_eq!(node.run(&listed("2026-04-01").replace("Q2", "18-25")), "2026-04-01|18-25|0|18-25");
         assert_says(node.run(&listed("01/04/2026 to 02/04/2026")), &["0A000", "DateStyle DMY"]);
     }
 }
@@ -203,6 +204,7 @@ fn with_the_day_first_no_parameter_of_a_capture_is_read_otherwise() {
     }
     for sql in [
         "WHAT IF (SET $d = '01/04/2026') TABLE c",
+        "WHAT IF (SET $d = (SELECT '01/04/2026')) TABLE c",
         "WHAT IF (SET $d = '01/04/2026') SELECT * FROM v, (WHAT IF () TABLE c) q",
         "SELECT * FROM v, what_if('c', $$SET $d = '02/04/2026'$$)",
         "SWEEP $d IN (VALUES ('2026-01-01'), ('01/04/2026')) TABLE c",
