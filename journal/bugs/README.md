@@ -1,30 +1,31 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1055 are mended, and 60 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1089 are mended, and 63 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [Giving a side up can leave a table unreadable, if that side has purged or run out of room](purge_on_a_given_up_side_frees_other_tables_files.md) | lost |
+| [Giving a side up can leave unreadable what that side has freed, to erase rows or to make room](given_up_side_frees_files_to_erase_or_make_room.md) | lost |
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
 | [An emptied Parquet file without an ending can pass for a marker](emptied_file_with_another_start_gives_fewer_rows.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
 | [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
 | [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | wrong |
+| [`INFER` rounds a month's last instant into the next](infer_rounds_a_months_last_instant_into_the_next.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
+| [An interrupted capture can be listed as failed, and then commit](interrupted_capture_is_listed_as_failed_and_then_commits.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | wrong |
-| [A statement that begins just as a `RESTORE` commits has the old time zones](statement_that_meets_a_restore_has_the_old_time_zones.md) | wrong |
-| [The upgrade shifts a list of names over a `COMPARE` in a statement of `what_if()`'s string](upgrade_still_shifts_a_list_of_names_in_a_calls_statement.md) | wrong |
+| [A sweep computes with a whole `numeric` parameter as an integer](sweep_divides_a_whole_numeric_parameter_as_an_integer.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Under `ALLOW (ALL)`, more forms of a hidden id let a grantee read one customer's fee](coarse_or_second_key_still_singles_out_a_customer.md) | security |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
-| [A grantee may set an id whose minimum orders a capture's groups, and so read one customer's values](order_by_a_hidden_id_singles_out_a_customer.md) | security |
+| [A grantee may set an id that a capture takes a minimum of, and so read one customer's values](order_by_a_hidden_id_singles_out_a_customer.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [Every write waits for four or more nodes behind one firewall](every_write_waits_for_four_nodes_behind_one_firewall.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
@@ -32,6 +33,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [On starved cores, writes can wait 30 s for a lossy zone to step aside](lossy_zone_steps_aside_late.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
+| [After several failed attempts, or among over 48 nodes, a shuffle can take ten seconds to notice a fault](patient_shuffle_takes_ten_seconds_to_notice_a_fault.md) | faults |
 | [After a power cut that one voter does not survive, the cluster waits for an operator](power_cut_without_one_voter_takes_an_operator.md) | faults |
 | [At four times the capacity of 26 nodes, some quotes get no reply within a minute](quotes_go_unanswered_in_the_overloaded_hour.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
@@ -43,13 +45,13 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
-| [Under `ALLOW (ALL)`, a grantee may not scale a `numeric` that both ranks and groups rows](grouping_by_a_numeric_price_takes_it_from_a_grantee.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
-| [`INFER` refuses `10:00-05:00` for a `timestamptz`](infer_refuses_a_time_that_may_be_a_slot.md) | refused |
+| [`INFER` refuses `22:00-05:00` for a `timestamptz`](infer_refuses_a_time_that_may_be_a_slot.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
-| [`PURGE` still stops at a dropped column that only a `*` took, after an earlier change of columns](purge_still_stops_at_a_column_that_only_a_star_took.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
+| [A sort under a `LIMIT` of up to 100,000 cannot spill](sort_under_a_large_limit_cannot_spill.md) | refused |
+| [A statement that only a later subquery's capture needs fails on today's rows](statement_for_a_subquerys_capture_fails_on_todays_rows.md) | refused |
 | [A statement's question does not know a column by its captured name](statements_question_does_not_know_a_columns_former_name.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
@@ -58,6 +60,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [A join on a unique key and a sum takes four to ten times as long as it did](join_on_a_unique_key_and_a_sum_is_five_times_slower.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
+| [The migration binds each view with a question twice for every schema](migration_binds_every_view_twice_for_each_schema.md) | slow |
 | [A percentile of a large group is found on one node](percentile_of_a_large_group_is_on_one_node.md) | slow |
 | [`trace()` of a chain of joins takes exponential time](trace_of_a_chain_of_joins_takes_exponential_time.md) | slow |
 | [A join whose result comes in waves pays for its copied side in each](waves_repeat_a_joins_copied_side.md) | slow |
@@ -125,6 +128,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [One passing error of the disk while a lone node starts makes it replace its catalog with an empty one](passing_error_at_start_replaces_a_lone_nodes_catalog.md) | A start fails on such an error, and must be tried again. A node whose log stays unreadable must be stopped before a recovery. |
 | [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
 | [After a `PURGE`, no files were kept for a silent voter](purge_before_a_cut_lets_the_other_sides_files_go.md) |  |
+| [Giving a side up left a table unreadable, if that side had purged another](purge_on_a_given_up_side_frees_other_tables_files.md) | A purge reads all entries twice more. Beside a dead voter, it no longer frees the space of other tables' older versions. |
 | [A clone that once had a schedule loses its answers to the next `PURGE`](purge_refreshes_a_clone_that_was_once_scheduled.md) | A stored field. A scheduled clone stays `unpurged` until it is refreshed. |
 | [A passing read error made a node delete intact files](read_error_deletes_good_files.md) | Quarantine is no longer bounded for files that nothing has replaced. |
 | [`cluster recover` gives up a side unasked, if it meets only a node that joined that side later](recover_gives_up_a_side_that_it_met_by_a_new_node.md) | An operator may be asked twice about the same changes. |
@@ -189,6 +193,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [An accepted capture's scenario took rows of a capture that goes by the new rules](accepted_capture_takes_rows_of_a_rerun_capture.md) |  |
 | [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) |  |
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
+| [The alias `"stored SQL"` escaped the check of day-first dates](alias_escapes_the_check_of_day_first_dates.md) |  |
 | [After `DROP COLUMN`, a join's list of aliases went by the captured places](aliases_of_a_join_have_the_captured_places.md) |  |
 | [`ALLOW (SCENARIO name)` froze a default of `now()`](allow_scenario_freezes_a_parameters_default.md) |  |
 | [An analyst's `SEEK` over a question went by whole numbers](analysts_seek_over_a_question_goes_by_whole_numbers.md) |  |
@@ -222,10 +227,12 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [An UPDATE or DELETE failed on a row of another table that none of its own rows asked for](change_fails_on_a_row_that_nothing_asks_for.md) | A change that truly fails in that way runs twice. One with `EXISTS` or `IN` may now succeed where PostgreSQL's plan, a semi join, meets the row that nothing asks for. |
 | [A real `UPDATE` or `DELETE` missed an error that PostgreSQL raises](change_skips_a_conjunct_that_fails.md) | Conjuncts that are dearer than one that can fail skip no files. |
 | [Trailing spaces counted when a `varchar` was compared with a `character`](character_compares_with_trailing_spaces.md) | Those refusals, also for an older `text` column, whose answer was right; `ALTER COLUMN … TYPE` records the type. A parameter of type `character[]` is refused. Such a comparison with a `varchar` skips no files. An older capture that has such a comparison is now bound to another plan, and so is rerun until it is refreshed. The format has a new optional field, `is_varchar`, and two new variants, `Function::Unpadded` and `Argument::Character`, which an older node refuses where they occur. |
+| [A class on a table that the query does not read froze that table](class_on_a_table_that_the_query_does_not_read_freezes_it.md) | A capture that already has such a line keeps it until `CREATE OR REPLACE CAPTURE`. |
 | [ORDER BY and LIMIT after a query in parentheses applied to its result](clauses_after_a_parenthesis.md) | A clause that comes twice is now `42601`, as in PostgreSQL. |
 | [`CREATE OR REPLACE CAPTURE c CLONE c` undoes an `ALTER … ALLOW` that overlaps it](clone_of_itself_undoes_an_allow.md) |  |
 | [A named scenario gave the baseline after a swap of columns in a reloaded table](column_swap_after_a_reload_gives_the_baseline.md) | 16 bytes or so in a scenario's entry for each such table. [A view's own statements](views_question_misses_a_reload.md) have a check of their own. |
 | [`COMMIT AND CHAIN` is not understood](commit_and_chain_is_not_understood.md) |  |
+| [A capture that was acknowledged was also listed as interrupted](committed_capture_is_also_listed_as_interrupted.md) | After a slow beginning, one later write on each node takes one more transaction. |
 | [`COMPARE` of a `DISTINCT` said that every row vanished](compare_of_distinct_says_that_every_row_vanished.md) |  |
 | [COMPARE took a float column for part of the key](compare_takes_floats_for_keys.md) |  |
 | [`COMPARE SELECT DISTINCT total … LIMIT 1` took the total for a key](compare_takes_the_one_sum_under_a_limit_for_a_key.md) |  |
@@ -246,9 +253,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [Under `DateStyle DMY`, a cast of a text that ends in an interval has the month first](day_first_cast_that_ends_in_an_interval_has_the_month_first.md) | Under `DMY`, a statement that reads more than tables is bound once more, and twice if its stored SQL makes a date of a text. |
 | [Under `DateStyle` DMY, odd spellings of a date beside a capture or a view had the month first](day_first_date_inside_what_if_has_the_month_first.md) |  |
 | [01/04/2026 was always loaded as 4 January](day_first_dates_cannot_be_declared.md) |  |
+| [Under `DateStyle DMY`, a text parameter that a capture casts had the month first](day_first_parameter_of_a_capture_has_the_month_first.md) | A statement walks a capture's plan once for each text parameter. |
 | [Under `DateStyle DMY`, a scenario that reaches a capture through a view has the month first](day_first_scenario_through_a_view_has_the_month_first.md) |  |
 | [Under `DateStyle DMY`, a sweep's value has the month first](day_first_sweep_value_has_the_month_first.md) | Under `DMY`, a sweep cannot list `'1.2.3'`, as in version 0.4. |
 | [Under `DateStyle DMY`, a part of a sweep's text still had the month first](day_first_sweep_value_still_has_the_month_first.md) | Under `DMY`, a sweep of codes such as `plan 7` gets `0A000` beside a view that casts a text to a date. |
+| [Under `DateStyle DMY`, a part of a text in a sweep's plain list had the month first](day_first_text_in_a_sweeps_plain_list_still_has_the_month_first.md) | Under `DMY`, a quoted `'1.5'` in a list is refused beside such a cast too. |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A decimal comma passed for the delimiter, and floats had none](decimal_comma_is_misread.md) |  |
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
@@ -259,11 +268,13 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [DuckDB read the key of a view of `COMPARE` as a float](duckdb_reads_a_compare_views_key_as_a_float.md) |  |
 | [After a capture's factor goes from 0.9 to 0.95, DuckDB reads a view of it ten times too large](duckdb_reads_a_view_ten_times_too_large.md) | A query on `pg_attribute` or `information_schema.columns` binds each such view that its user may see, and passes once over each capture's record. DuckDB reads a computed `numeric` as a `DOUBLE`, as it does from PostgreSQL, unless the query casts it. |
 | [DuckDB's `postgres_query` loses digits of a `numeric(p,s)` column](duckdb_reads_a_what_if_as_floats.md) |  |
+| [An emptied `sales_2026_Q2` beside `sales_2026_Q1` gave fewer rows](emptied_file_with_a_capital_in_its_name_gives_fewer_rows.md) |  |
 | [An emptied Parquet file gave fewer rows, unless its name ended in `.parquet`](emptied_parquet_file_of_another_name_gives_fewer_rows.md) |  |
 | [An empty file among Parquet files was judged by its name's length](empty_file_is_judged_by_its_names_length.md) |  |
 | [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
 | [Two keys of a `ROLLUP` become one if their parameters are equal](equal_parameters_merge_two_keys_of_a_rollup.md) | `SELECT s / $1 … GROUP BY ROLLUP (s / $2)` gets `42803` also when the two are equal, as in PostgreSQL. |
 | [A backslash in an array's unquoted member protected nothing](escape_in_an_array_is_lost.md) |  |
+| [`U&'\0000fence'` became NULL](escaped_nul_spells_a_fences_mark.md) | An older view or definition that has the escape now gets that error. |
 | [A restore that was tried out on an etcd of its own made the original answer with its rows](etcd_drill_answers_for_the_original.md) | One optional field in a notice. With `--etcd`, a write through a node that has only just joined can wait until the others' next heartbeat, 1.5 s in a small cluster. |
 | [A restore that is tried out at a dead node's address, on an etcd of its own, makes the original answer with its rows](etcd_drill_at_a_dead_nodes_address.md) | The first request from a process waits for one read of the catalog, and 200 ms at most. |
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
@@ -334,9 +345,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [Only the first page of a spoilt S3 listing was loaded](listing_ends_early_in_silence.md) |  |
 | [A literal that was the subject of a `CASE` lost its trailing spaces beside a `character`](literal_subject_of_case_loses_its_spaces.md) |  |
 | [A load that overlaps a `TRUNCATE` leaves a file's rows in the table twice, though `NEW_FILES` is used](load_beside_a_truncate_takes_a_file_twice.md) | A stored field. The later of the two gets `40001`, or is run again if it is a transaction by itself. |
+| [A load with `NEW_FILES` that found nothing did not conflict with a `TRUNCATE`](load_of_no_new_file_misses_a_truncate.md) | The second of the two gets `40001`, as the manual says. |
 | [An alias of over 63 bytes stayed whole on `pg_catalog`](long_alias_on_pg_catalog_stays_whole.md) |  |
 | [A name of over 63 bytes was not truncated](long_names_are_not_truncated.md) | A statement that has a long name goes through the list of all relations. A name inside a bound parameter of `what_if` is not truncated, and has to be written as it is stored. |
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
+| [A merge of small segments could take two that were no neighbours](merge_finds_a_run_around_another.md) |  |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
 | [A `varchar` that `USING` merges was listed as `text`, and some untyped operands were refused](merged_varchar_is_listed_as_text.md) |  |
 | [With two of three nodes dead, `/metrics` goes on saying that all is whole](metrics_say_whole_with_most_nodes_dead.md) |  |
@@ -408,6 +421,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A question's statements computed in a widened column's old type](question_rounds_to_a_widened_columns_old_type.md) |  |
 | [A question went by the old type and default of a retyped column that it did not name](question_still_uses_a_retyped_columns_old_type_and_default.md) |  |
 | [A statement's question still computed in today's type under a `SWEEP` or a `COMPARE`](question_under_an_exploration_still_computes_in_todays_type.md) |  |
+| [A sweep over a parameter gave a flat line if its question set that too](questions_own_set_overrides_a_swept_parameter.md) | None. The line is still flat if a statement before the question's `SET` reads some capture or question that does not depend on the parameter. |
 | [A rebuild of an empty table by `DELETE` and `COPY` beside a `NEW_FILES` load leaves each file in it twice](rebuild_of_an_empty_table_takes_files_twice.md) | A plain load in a transaction block gets `40001` if `NEW_FILES` has taken one of its files meanwhile. |
 | [After a clean stop that one of five nodes does not survive, `whatif cluster recover` says to drop intact tables](recover_says_to_drop_intact_tables.md) | The command waits for nodes that are joining. |
 | [A refresh after a reload counted a formerly heavy key's rows twice](refresh_after_a_reload_counts_a_formerly_heavy_key_twice.md) | The one refresh after such a reload exchanges rows, or starts afresh. |
@@ -488,6 +502,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [`whatif.captures` called a capture fresh that the same transaction read stale](stale_is_not_of_the_snapshot.md) | A transaction that is open lists a capture that commits later as `running`. At first it did not list it at all, so one that it had seen running vanished. |
 | [A `*` of the table that a statement changes had the captured places](star_of_the_changed_table_has_the_captured_places.md) |  |
 | [A time zone in the start-up packet is ignored](start_up_time_zone_is_ignored.md) | Other clients that ask for a zone get `0A000`. |
+| [A statement that begins just as a `RESTORE` commits has the old time zones](statement_that_meets_a_restore_has_the_old_time_zones.md) | A look into memory for each name. |
 | [A statement's error is lost beside a sweep that has no points](statements_error_is_lost_beside_a_sweep_without_points.md) | A sweep without points fails on a faulty scenario also where it stands alone. |
 | [A statement's question computed in a column's type of today](statements_question_computes_in_todays_type.md) |  |
 | [A subquery inside FROM failed on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | Only in a second try, which tests those conditions twice. |
@@ -499,8 +514,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [`substr(text, $1)` with 3 looked for the pattern "3"](substr_takes_a_number_for_a_pattern.md) |  |
 | [A node whose machine had been suspended woke with a lease that seemed valid](suspended_machine_answers_the_old_way.md) | A forward jump of the wall clock costs one heartbeat. |
 | [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
+| [A sweep over a range of keys gave hundreds of notices, and a statement's question repeated earlier ones](sweep_and_statements_question_repeat_notices.md) |  |
 | [A sweep described a parameter as an integer if one of its points was one](sweep_describes_a_parameter_by_its_one_whole_point.md) |  |
 | [A sweep of many points gave no notice of a mistyped number](sweep_gives_no_notice_of_a_mistyped_number.md) | The scenario is bound once more for each of those. No validation query is run for them. |
+| [A sweep computed with a quoted time, and labelled the point without it](sweep_labels_a_quoted_time_as_a_date.md) |  |
 | [A sweep's point differed from its scenario, if a question read a capture and its table](sweep_point_differs_when_a_question_asks_a_capture.md) |  |
 | [A sweep over the places of round() rounded every point's result to those of the first](sweep_rounds_to_its_first_point.md) |  |
 | [A sweep's axis and a statement's question read a captured table as it was today](sweeps_axis_reads_todays_table.md) | Such a query cannot read a column that is newer than the capture, nor a lake's files that are gone. |
@@ -541,6 +558,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [The upgrade from 0.4 shifts the columns of a `COMPARE` whose capture has a namesake in another schema](upgrade_shifts_a_compare_whose_capture_has_a_namesake.md) |  |
 | [The upgrade shifted a list of names inside the string of `answer()`](upgrade_shifts_a_list_of_names_inside_a_string.md) |  |
 | [After the upgrade, a view that names the columns of a `COMPARE` shows the difference under the name of the baseline](upgrade_shifts_the_columns_of_a_compare_view.md) | Such a view is described once more for each statement. The migration cannot bind, so it also refuses a view whose keys are all texts. |
+| [The upgrade shifted a list of names over a `COMPARE` in a statement of `what_if()`'s string](upgrade_still_shifts_a_list_of_names_in_a_calls_statement.md) |  |
 | [The upgrade from 0.4 still shifts some lists of names over a `COMPARE`](upgrade_still_shifts_a_list_of_names_over_a_compare.md) |  |
 | [The upgrade gives a view over `what_if()` in a schema the columns of a namesake in `public`](upgrade_swaps_the_columns_of_a_view_over_what_if_in_a_schema.md) | An older call with such namesakes goes by the columns of each use, until its view is made again. |
 | [After the upgrade, a capture was rerun over instants that 0.4 had taken for local clocks](upgrade_trusts_a_pin_with_misread_timestamps.md) |  |
@@ -582,11 +600,13 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A link showed other figures than its sender saw](workbench_link_keeps_the_readers_filter.md) |  |
 | [Under a filter on a figure, Side by side and Tornado showed a rise as the loss of everything](workbench_loses_filtered_rows_in_other_views.md) | Under such a filter, each of a view's scenarios is asked once more. |
 | [The workbench made one row of two, if a CSV had Spark's backslash before a quote](workbench_loses_rows_of_sparks_csv.md) |  |
+| [The workbench's upload merges the rows of a CSV file whose quotes are not doubled](workbench_merges_rows_at_an_undoubled_quote.md) | A true field of several lines is refused too, unless its quotes are doubled. |
 | [The workbench shows differences under "Values of", and a rise from a loss as a negative percentage](workbench_mislabels_figures.md) |  |
 | [The waterfall misnumbered statements, and a cell that vanished named none](workbench_misnames_the_statement_at_fault.md) |  |
 | [The workbench lost a Parquet file's instants, and a key that was pandas' index](workbench_misreads_parquet_of_pandas.md) | Arrow's INT96 without a zone is proposed as a `timestamptz` too. Its digits are the same. |
 | [A double click on Run ran an `INSERT` twice](workbench_runs_a_double_click_twice.md) |  |
 | [A sheet showed another version's values, and its entries passed to another column](workbench_sheet_shows_another_version.md) | While the capture is stale, a row that feeds no figure has no "now". |
+| [The workbench shows figures under a filter whose rows it could not follow](workbench_shows_figures_of_an_unproven_filter.md) |  |
 | [The workbench showed a difference of 0, or a total twice over](workbench_shows_no_difference_or_a_double_total.md) | Averages, extremes and aggregates that a join may repeat get no total. |
 | [The workbench stored the slot `10:00-11:00` as the instant 21:00](workbench_takes_a_time_slot_for_an_offset.md) |  |
 | [The workbench took an integer figure for a key](workbench_takes_an_integer_figure_for_a_key.md) |  |
@@ -677,6 +697,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [An analyst's `DROP` could hold up every writer](analysts_commit_reserves_all_names.md) | Beside a steady stream of writes, such a `DROP` of an analyst's can fail with `40001`. |
 | [An analyst could turn others' statements away from a table with a long name](analysts_long_name_turns_anothers_statement.md) | A view that an earlier version stored with such an alias, of over 63 bytes, has to be made again, and so has such a capture before it is refreshed. A capture that already has a whole long name or column keeps it until it is dropped. |
 | [An analyst's scenario decided what an administrator's statement read](analysts_scenario_takes_a_missing_schemas_place.md) | Another analyst's scenario has to be chosen by `SET scenario`, or written as the schema. An analyst can make such a statement fail until the scenario is dropped or the path mended. |
+| [Under `SET ROLE`, a session could change its user's password](assumed_role_changes_the_users_password.md) |  |
 | [The audit log had only successes for writes whose implicit commit had failed](audit_hides_a_failed_commit.md) | One more line in the log for each such commit. |
 | [A table can be read, altered or dropped without its name reaching the audit log](audit_line_does_not_name_the_table.md) |  |
 | [The audit line of a `BACKUP` lists no relations](backup_is_logged_without_relations.md) | The line is as long as the list of all names. |
@@ -789,6 +810,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A client could not cancel its statement on a node that drained](cancel_does_not_reach_a_draining_node.md) | A load balancer that only tries to connect to that port takes a draining node for ready. `/readyz` is as before. |
 | [Beside a restarted holder, inserts defeated a capture or waited for it](capture_and_inserts_block_each_other_beside_a_restarted_holder.md) |  |
 | [Nothing stops a capture or clone that waits for a restarted holder](capture_cannot_be_stopped_while_a_holder_reads.md) |  |
+| [A capture got `WI002` at once if no node told how much room it has](capture_is_refused_at_once_if_no_node_tells_its_room.md) |  |
 | [A capture, refresh or clone waits without a bound for a restarted holder to read its disk](capture_waits_for_a_restarted_holder.md) | Such a commit may copy files that are shed again once the holder has read its own. |
 | [Queries on pg_catalog and statements on users ignore the session's `unreachable_timeout`](catalog_query_ignores_unreachable_timeout.md) | A query that first waits for its turn and then computes without a break can take up to 40 s in all. |
 | [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead](clock_jump_stops_a_schedule.md) | Until it is refreshed, such a capture's `behind` is that distance. |
@@ -813,6 +835,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A folder of format 1 on a full disk is never served again](full_disk_is_never_migrated.md) |  |
 | [Health was 0 while a temporary table's files lacked copies](health_overlooks_temporary_tables.md) | For each look at health, a node whose sessions have temporary files asks their holders about them. |
 | [The node with a failed disk said that no copy was missing](health_says_whole_on_a_failed_disk.md) |  |
+| [A client that rested after a pipeline held up a stop](idle_client_after_a_pipeline_holds_up_a_stop.md) |  |
 | [A founding that is interrupted never goes on](interrupted_founding_waits_for_an_operator.md) |  |
 | [A voter whose node stops in the midst of a recovery resumes among the old members, with the new epoch](interrupted_recovery_resumes_as_an_old_member.md) | After such a crash the command must be run again, unless the other voters are a quorum. |
 | [While S3 is unavailable, captures of ordinary tables are no longer refreshed on their schedule](lake_outage_stops_all_scheduled_refreshes.md) | A node may coordinate two refreshes for each set of buckets. |
@@ -834,6 +857,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A scenario waited 0.4 s past an election if its node took the new leader for the old one](new_leader_is_taken_for_the_old_one.md) | An old leader whose first answer fails is taken for new too. It is sent the overdue transaction once more, which then waits for the voters in turn. |
 | [Once every seed has been retired, a new node with the same `--seeds` never joins](no_node_joins_once_the_seeds_are_retired.md) | Such a node joins 6 s later. One whose copy of the credentials is older than the retirements has no way to the cluster, and still logs that it needs a living seed. |
 | [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) |  |
+| [SIGHUP ended a node, and systemd did not start it again](node_stays_down_after_a_sighup.md) | A node that was started in a terminal outlasts it. |
 | [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | One more hop on each call to the catalog. |
 | [One damaged inode among a node's segments keeps it from starting](one_bad_inode_keeps_a_node_from_starting.md) |  |
 | [One cut link makes every write at one of its ends take 7 to 17 s](one_cut_link_slows_every_write_at_its_ends.md) | For the seconds until a dead node is marked down, each small request to it is sent three times. |
@@ -853,6 +877,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A relay that could not reach its own placement group had reads refused](read_refused_for_one_cut_off_relay.md) | While a relay is cut off, the coordinator combines that group's outputs itself. Where a task's own input is unreachable, the refusal can take twice the timeout. |
 | [A disk that could read but not write held reads up for 15 s, or had them refused](read_waits_for_a_disk_that_takes_no_writes.md) | While every sync takes over half a second, such segments are fetched for each reader. |
 | [In a cluster of several groups, one stalled disk held reads up for 15 s](read_waits_for_a_stalled_proxy.md) | If that node is merely so slow, its whole group goes to the holders. |
+| [`cluster recover` ends while one more loss would stop the catalog again](recover_ends_before_the_catalog_survives_a_loss.md) | The command takes some seconds longer. |
 | [A recovery said that no node knew of a lost change, though two had noted one](recover_overlooks_what_nodes_have_seen.md) | A new call, which older nodes do not answer, and one more read of the recovered catalog. A change that was enacted but never acknowledged is reported too. |
 | [`whatif cluster recover` says that the nodes accept a catalog which they go on refusing](recovery_claims_what_the_nodes_still_refuse.md) |  |
 | [A node in dispute says to recover again, and the command says that nothing is to be done](recovery_overlooks_a_dispute_beside_a_leader.md) |  |
@@ -960,6 +985,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [Under `DateStyle` DMY, `d + interval '1 day' AS date` was taken for a cast of text](day_first_refuses_a_column_named_date.md) |  |
 | [Under `DateStyle DMY`, statements without a date are refused beside stored SQL that has one](day_first_scenario_does_not_see_a_views_capture.md) |  |
 | [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) |  |
+| [A dbt model with a unique index could not be built](dbt_model_with_a_unique_index_fails.md) | None. Like that constraint, it is not enforced. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | One more listing before an error. |
@@ -982,6 +1008,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A `GRANT` is refused whole if its sender may pass on only a part](grant_is_refused_whole_for_one_privilege.md) |  |
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | None. Overlapping bands with different factors are still refused, since the choice among them goes by the hidden value. |
 | [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`](grantor_cannot_say_all.md) |  |
+| [Under `ALLOW (ALL)`, a grantee may not scale a `numeric` that both ranks and groups rows](grouping_by_a_numeric_price_takes_it_from_a_grantee.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
 | [A half-written checkpoint stops a Delta table](half_written_checkpoint_stops_a_delta_table.md) |  |
 | [Two harmless changes are taken for conflicts](harmless_changes_are_taken_for_conflicts.md) | None of its own. |
@@ -995,6 +1022,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
 | [`INFER` refuses a NaN or an infinity if another file has the column as integers](infer_refuses_a_nan_beside_a_file_of_integers.md) | An external table has a `numeric` there, since later files may have larger integers, and fails on a NaN. It was refused altogether before. |
 | [`INFER` refuses a NaN beside a file of `bigint`s whose range is unknown](infer_refuses_a_nan_beside_a_file_of_no_integers.md) | `INFER` reads the `bigint` columns of a file without statistics twice. |
+| [`IS TRUE` around a comparison took its amount from a grantee](is_true_takes_an_amount_from_a_grantee.md) |  |
 | [JDBC could list neither foreign keys nor types](jdbc_cannot_list_keys_or_types.md) |  |
 | [After its columns had changed, a JDBC connection's `SELECT *` failed for ever](jdbc_never_prepares_again.md) |  |
 | [A join whose smaller side had few rows but many bytes got `53200`](join_with_a_copied_side_does_not_spill.md) | The first attempt is wasted. |
@@ -1042,7 +1070,9 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [Two plain `COPY`s of one file conflict, if `NEW_FILES` has ever taken a file of that name](plain_loads_conflict_over_a_file_that_once_was_new.md) |  |
 | [A prepared query on `pg_catalog` failed if it had an alias of over 63 bytes](prepared_long_alias_on_pg_catalog_fails.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
+| [`has_table_privilege('public', …)` got `42704`](privilege_functions_do_not_know_public.md) |  |
 | [psql's `\password` always failed](psql_password_is_refused.md) |  |
+| [`PURGE` still stops at a dropped column that only a `*` took, after an earlier change of columns](purge_still_stops_at_a_column_that_only_a_star_took.md) |  |
 | [A capture over a view that `DROP COLUMN … CASCADE` has spared cannot be purged](purge_stops_at_a_view_that_cascade_spares.md) |  |
 | [A query was refused in its own turn, because others took the room out of theirs](query_is_refused_in_its_turn_while_others_are_served.md) | A query that can never find room is refused later while others in line do. |
 | [A question in parentheses was a syntax error after `USING`](question_after_using_is_a_syntax_error.md) |  |
@@ -1070,17 +1100,20 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) |  |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
+| [A schedule stopped once a view with a harmless `*` was made again over a new column](schedule_stops_at_a_view_made_again_with_a_harmless_star.md) | Listing such a capture binds it twice. The schedule still stops if a table was also renamed, or a column dropped, since the last refresh. |
 | [A second change of a table's columns stops the `PURGE` of a capture over its view](second_change_of_columns_stops_a_purge_over_a_view.md) | A capture's entry has its views' texts once more. |
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |
 | [A new cluster waits for `cluster init` if a seed is spelt otherwise than its `--peer`](seeds_by_host_name_no_longer_found_a_cluster.md) |  |
 | [`SEEK` failed at a value that it had passed over](seek_fails_at_a_value_that_it_passed_over.md) |  |
 | [`SEEK` refused a median, or any other float](seek_refuses_a_median.md) |  |
 | [`generate_series` was refused in the select list of `DISTINCT ON`](series_under_distinct_on_is_refused.md) |  |
+| [A session with 64 cursors could neither fetch nor roll back](session_with_64_cursors_can_neither_fetch_nor_roll_back.md) |  |
 | [`SET SCHEMA` to a table's own schema got `42P07`](set_schema_refuses_the_tables_own.md) |  |
 | [A division that an `OR`'s branches share was tested before their guards](shared_division_leaves_its_guard_behind_in_the_or.md) |  |
 | [`SHOW POLYNOMIAL` doubled with each step](show_polynomial_doubles_with_each_step.md) |  |
 | [A large join was refused for memory under `shrink_thresholds`](shrunk_thresholds_refuse_a_join.md) | Tests that shrink the thresholds over larger tables cross fewer boundaries of batches. |
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | A large shuffle makes more and smaller segments on a small node. |
+| [`SKIP` refused a file of CR lines whose only row had a quoted LF](skip_takes_a_quoted_line_feed_for_a_line_end.md) |  |
 | [A slow upload over HTTP keeps the room of its long statements](slow_upload_does_not_give_way_to_a_long_statement.md) |  |
 | [Four rare requests on `pg_catalog` were refused by the fixes of others](small_new_refusals.md) | A misspelt name in those schemas is NULL too. [Two other new refusals](harmless_changes_are_taken_for_conflicts.md) stay. |
 | [A join under `ORDER BY` and `LIMIT` failed on an unread column in a row that PostgreSQL does not reach](sorted_join_under_a_limit_fails_on_an_unread_column.md) | Where PostgreSQL does sort such a join, the unread column raises no error, as in version 0.2.2. |
@@ -1089,15 +1122,18 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A stable expression without columns failed though there was no row](stable_constant_fails_without_rows.md) | An expression that has a stable call is copied before it is folded. |
 | [A capture's statement failed on today's rows if a later one had a question](statement_before_a_question_fails_on_todays_rows.md) |  |
 | [A capture's statement is refused before a question, once its column or table has changed](statement_before_a_question_still_meets_todays_table.md) | `SHAPLEY` as such a question still binds them itself, since each subset has others before them. |
+| [A statement of just 2 MiB was refused as longer](statement_of_just_2_mib_is_refused.md) |  |
 | [A statement's large question was held once for each capture](statements_question_is_held_once_for_each_capture.md) | Such a question is asked again wherever it is needed again. |
 | [A named scenario's `INSERT … SELECT *` failed after any change to its table](stored_insert_with_a_star_fails_after_an_alter.md) |  |
 | [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
 | [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
 | [The line that was suggested for a parameter outside its domain got 42710 from ALTER CAPTURE](suggested_parameter_line_is_refused.md) |  |
+| [A sum with 200 operators was refused for having more than 200](sum_with_200_operators_is_too_complex.md) |  |
 | [A sweep whose axis reads a captured lake gets `WI001` once the captured files are gone](sweep_is_refused_once_its_axis_lake_has_moved_on.md) |  |
 | [A sweep got `42P01` for a table whose capture only its axis read](sweep_loses_a_table_whose_capture_only_its_axis_reads.md) |  |
 | [A sweep missed its input in a call's string](sweep_misses_its_input_in_a_calls_string.md) |  |
 | [A sweep overlooked an input that its named scenario used](sweep_overlooks_a_named_scenarios_input.md) |  |
+| [A sweep refused a large whole parameter that it had described as `numeric`](sweep_refuses_a_large_whole_parameter_that_it_described_as_numeric.md) |  |
 | [A sweep over quoted dates or NULL failed with a type error](sweep_refuses_quoted_values.md) |  |
 | [A sweep describes its parameter as numeric, and then refuses a fraction for it](sweep_refuses_the_fraction_that_it_described.md) |  |
 | [A sweep still refused a fraction that two statements read](sweep_still_refuses_a_fraction_that_two_statements_read.md) |  |
@@ -1116,6 +1152,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1055 are mended
 | [A constant failed in a filtered aggregate that PostgreSQL drops](unneeded_aggregate_fails_on_a_constant.md) | Each aggregate's argument is folded once more while it is bound. |
 | [`--unreachable-timeout-s` did nothing for statements](unreachable_timeout_flag_is_ignored.md) | Whoever gives the flag less than 10 now has statements refused that much sooner. |
 | [A constant fails in the unread column of a subquery that limits or picks its rows](unread_constant_fails_under_a_limit.md) | A sorted query's columns that can fail are folded once more while it is bound. |
+| [An import, export or backup folder that could not be read gave `42501`](unreadable_folder_is_called_forbidden.md) |  |
 | [An unused `WITH` query failed on a constant under `EXISTS`](unused_with_fails_in_exists.md) |  |
 | [Updating a temporary table again and again uses up its user's quota](updated_temporary_table_fills_its_quota.md) | A transaction that writes to a temporary table usually takes two more round trips to the catalog. A replaced file counts for as long as one of the same write is in use. |
 | [The upgrade from 0.4 refuses a sound `COMPARE BY` beside an unrelated list of names](upgrade_refuses_a_compare_by_beside_a_values_list.md) |  |

@@ -38,10 +38,13 @@ static QUEUE: Mutex<Queue> = Mutex::new(Queue {
     queued_bytes: 0,
     written_bytes: 0,
     saved_bytes: 0,
+    awaited_bytes: 0,
     stalled_at_bytes: None,
 });
 static CHANGED: Condvar = Condvar::new();
-/// Tells statements of each change to `written_bytes`.
+/// Tells the backlog's thread of each change to `awaited_bytes`.
+static AWAITED: Condvar = Condvar::new();
+/// Has `written_bytes`, and tells statements of each change to that or to `saved_bytes`.
 static WRITTEN: LazyLock<watch::Sender<u64>> = LazyLock::new(watch::Sender::default);
 
 struct Queue {
@@ -52,6 +55,8 @@ struct Queue {
     written_bytes: u64,
     /// How far the backlog has reached.
     saved_bytes: u64,
+    /// How far some statement waits for it to reach.
+    awaited_bytes: u64,
     /// How much had been written at the last stall. Until more is, nobody need wait to find that out again.
     stalled_at_bytes: Option<u64>,
 }
@@ -100,12 +105,17 @@ impl Log {
 
     /// Returns once all lines so far are written or in the backlog, or the disk has stalled too.
     pub(crate) async fn await_on_disk() {
-        let wanted_bytes = QUEUE.lock().queued_bytes;
+        let wanted_bytes = {
+            let mut queue = QUEUE.lock();
+            queue.awaited_bytes = queue.queued_bytes;
+            queue.awaited_bytes
+        };
+        AWAITED.notify_one();
+        let is_safe = |_: &u64| QUEUE.lock().safe_bytes() >= wanted_bytes;
         for _ in 0..AWAITED_TICKS_MAX {
-            if QUEUE.lock().safe_bytes() >= wanted_bytes {
+            if timeout(TICK, WRITTEN.subscribe().wait_for(is_safe)).await.is_ok() {
                 return;
             }
-            tokio::time::sleep(TICK).await;
         }
     }
 
@@ -188,14 +198,14 @@ fn pass_on() {
     }
 }
 
-/// Saves the lines once any has waited for a tick.
+/// Saves the lines once any has waited for a tick, or a statement waits for them.
 fn keep_backlog(path: &Path) {
     // Where in the log the file begins, if it is this process's.
     let (mut queued_before, mut may_exist, mut start_bytes) = (QUEUE.lock().queued_bytes, true, None);
     loop {
-        std::thread::sleep(TICK);
-        let queue = QUEUE.lock();
-        if queue.written_bytes >= std::mem::replace(&mut queued_before, queue.queued_bytes) {
+        let mut queue = QUEUE.lock();
+        AWAITED.wait_while_for(&mut queue, |queue| queue.awaited_bytes <= queue.safe_bytes(), TICK);
+        if queue.written_bytes >= std::mem::replace(&mut queued_before, queue.queued_bytes).max(queue.awaited_bytes) {
             drop(queue);
             start_bytes = None;
             if std::mem::take(&mut may_exist) {
@@ -209,6 +219,7 @@ fn keep_backlog(path: &Path) {
         drop(queue);
         start_bytes = save(path, &lines, kept.is_some()).ok().map(|()| start);
         (QUEUE.lock().saved_bytes, may_exist) = (queued_before, true);
+        WRITTEN.send_modify(|_| ());
     }
 }
 

@@ -441,7 +441,7 @@ impl<S: Subqueries> Earlier<'_, S> {
         let mut rows = edits::Reader::rows(self, plan).boxed().await.map_err(|error| step.blame(error))?;
         let value = rows.remove(0).remove(0);
         if let Value::Text(text) = &value
-            && call.dates == Dates::DayFirst
+            && call.dates == Dates::Unambiguous
             && !step.is_from_named_scenario()
             && step.parameter().is_some_and(|name| self.database.casts_to_date(name))
         {

@@ -176,7 +176,11 @@ fn a_node_whose_log_is_not_read_refuses_statements_until_it_is() {
         let mut connection = connect().unwrap();
         connection.set_timeout(crate::raw::TIMEOUT).unwrap();
         let long = format!("SELECT '{}'", "x".repeat(4000));
-        assert_eq!((0..2000).find_map(|_| connection.run(&long).unwrap().err()).unwrap().code, "53000");
+        let began = std::time::Instant::now();
+        let (answered, refusal) =
+            (0..2000).find_map(|count| Some((count, connection.run(&long).unwrap().err()?))).unwrap();
+        assert_eq!(refusal.code, "53000");
+        assert!(began.elapsed().as_millis() < 90 * answered, "each has waited for the backlog's next tick");
         let mut log = node.stderr.take().unwrap();
         std::thread::spawn(move || std::io::copy(&mut log, &mut std::io::sink()));
         crate::governing::eventually("it answers again", || connection.run("SELECT 1").unwrap().is_ok());
