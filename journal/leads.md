@@ -5,6 +5,9 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be wrong
 
 - An error of encoding names no line, unless the file is in UTF-8.
+- A node whose disk has failed gives its clients' writes a bare `58030`, which the manual explains only as an unreadable record.
+- An empty `part-2` beside `part-1.parquet.1` is passed over in silence. An empty `_DONE` beside `000000_0` draws a notice at each read.
+- `INFER` loads `09:00-05:00` into a `timestamptz` as a time with an offset, though it could be a shift.
 
 ## Could hang or starve
 
@@ -12,8 +15,12 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - A cursor over long computed texts once took a node of 512 MiB to 656. With texts of 30 kB to 1 MB, four trials peaked at 267 to 478 MiB, within 15 of the same before [such texts came in pieces](bugs/long_text_that_is_written_twice_is_refused.md).
 - A clone's `57014` came 13 s late during a zone's loss (seed 910273). The first load after one link is cut takes 5 to 16 s, also away from the cut. Writes once waited 5.5 s beside a clean stop.
 - A client closed `/api/copy` with 200 kB of its body unread, and the statement before the `COPY` ran on for over 5 s. TCP may hold the close back behind those bytes.
-- In records under faults, a timeout came 5.9 s late on a very busy machine (910902), and two `WI002` came before `unreachable_timeout` (910901).
+- In a record under faults, a timeout came 5.9 s late on a very busy machine (910902).
 - Writes stalled for 31 and 45 s when a loss of packets moved to another zone.
+- Several `REFRESH`es of one capture made each other start again for 35 to 70 s, on a busy machine. One got `40001` at its fifth attempt (940108), and one took 71 s beside a lossy zone (940103).
+- A node took 8.5 s to exit after a drain of 30 s, where the systemd unit allows 45 in all. The first write after `cluster recover` once took 18 s.
+- By reading, a kill has the migration begin `record_calls` again from its first view.
+- A join of 255 tables of two rows took 5 to 9 s.
 
 ## Could be refused
 

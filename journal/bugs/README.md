@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1089 are mended, and 63 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1094 are mended, and 67 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -16,11 +16,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1089 are mended
 | [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | wrong |
 | [`INFER` rounds a month's last instant into the next](infer_rounds_a_months_last_instant_into_the_next.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
-| [An interrupted capture can be listed as failed, and then commit](interrupted_capture_is_listed_as_failed_and_then_commits.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | wrong |
-| [A sweep computes with a whole `numeric` parameter as an integer](sweep_divides_a_whole_numeric_parameter_as_an_integer.md) | wrong |
+| [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Under `ALLOW (ALL)`, more forms of a hidden id let a grantee read one customer's fee](coarse_or_second_key_still_singles_out_a_customer.md) | security |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
@@ -45,6 +44,9 @@ Each has a page: how it showed, its cause, its fix and its test. 1089 are mended
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
+| [Under `DMY`, `SET $v = '1.2.3'` can be refused though no capture casts it](day_first_refuses_a_version_that_no_capture_casts.md) | refused |
+| [Under `ALLOW (ALL)`, a grantee may not set a whole amount that a `*` hands to a window without an order](grantee_cannot_scale_an_amount_that_only_a_star_hands_to_a_window.md) | refused |
+| [A grantee is refused a declared statement on a table that the query does not read](grantee_is_refused_a_declared_statement_on_an_unread_table.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
 | [`INFER` refuses `22:00-05:00` for a `timestamptz`](infer_refuses_a_time_that_may_be_a_slot.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
@@ -54,6 +56,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1089 are mended
 | [A statement that only a later subquery's capture needs fails on today's rows](statement_for_a_subquerys_capture_fails_on_todays_rows.md) | refused |
 | [A statement's question does not know a column by its captured name](statements_question_does_not_know_a_columns_former_name.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
+| [A sweep is refused though its input moves an attribution two questions down](sweep_over_a_nested_attribution_is_taken_for_unused.md) | refused |
+| [The upgrade from 0.4 refuses some sound views over `what_if()`](upgrade_refuses_a_call_whose_statements_keep_their_meaning.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
@@ -257,7 +261,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1089 are mended
 | [Under `DateStyle DMY`, a scenario that reaches a capture through a view has the month first](day_first_scenario_through_a_view_has_the_month_first.md) |  |
 | [Under `DateStyle DMY`, a sweep's value has the month first](day_first_sweep_value_has_the_month_first.md) | Under `DMY`, a sweep cannot list `'1.2.3'`, as in version 0.4. |
 | [Under `DateStyle DMY`, a part of a sweep's text still had the month first](day_first_sweep_value_still_has_the_month_first.md) | Under `DMY`, a sweep of codes such as `plan 7` gets `0A000` beside a view that casts a text to a date. |
-| [Under `DateStyle DMY`, a part of a text in a sweep's plain list had the month first](day_first_text_in_a_sweeps_plain_list_still_has_the_month_first.md) | Under `DMY`, a quoted `'1.5'` in a list is refused beside such a cast too. |
+| [Under `DMY`, a subquery sets a parameter that a capture reads with the month first](day_first_text_from_a_subquery_sets_a_parameter_month_first.md) |  |
+| [Under `DateStyle DMY`, a part of a text in a sweep's plain list had the month first](day_first_text_in_a_sweeps_plain_list_still_has_the_month_first.md) | Under `DMY`, a quoted `'1.5.2'` in a list is refused beside such a cast too. |
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A decimal comma passed for the delimiter, and floats had none](decimal_comma_is_misread.md) |  |
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
@@ -325,6 +330,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1089 are mended
 | [A sweep's statements took the values of an inner question's input](inner_question_takes_a_sweeps_input.md) | A copy of the statements for each question at each point. |
 | [After `ADD COLUMN`, a scenario's `INSERT` hid the errors of the new column's value](insert_drops_a_new_columns_errors.md) |  |
 | [A timestamp with a zone becomes a `timestamp` of local clocks, if Arrow wrote it for Spark](int96_with_a_zone_loses_its_instant.md) | An external table over such files gets `55000` for the column until `REFRESH COLUMNS`. Tables that `INFER` made keep their local clocks. |
+| [An interrupted capture can be listed as failed, and then commit](interrupted_capture_is_listed_as_failed_and_then_commits.md) | The client must send an interrupted capture again. |
 | [A capture that a crash interrupted was pushed out of `whatif.captures` by other people's conflicts](interrupted_capture_is_not_listed.md) | Nodes cache up to 512 failures. |
 | [After a crash in `REFRESH CAPTURE a, b`, only `a` is listed as failed](interrupted_refresh_of_two_reports_only_one.md) |  |
 | [An interval on `pg_catalog` was written in ISO 8601](interval_on_pg_catalog_is_misspelt.md) |  |
@@ -516,6 +522,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1089 are mended
 | [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
 | [A sweep over a range of keys gave hundreds of notices, and a statement's question repeated earlier ones](sweep_and_statements_question_repeat_notices.md) |  |
 | [A sweep described a parameter as an integer if one of its points was one](sweep_describes_a_parameter_by_its_one_whole_point.md) |  |
+| [A sweep computes with a whole `numeric` parameter as an integer](sweep_divides_a_whole_numeric_parameter_as_an_integer.md) |  |
 | [A sweep of many points gave no notice of a mistyped number](sweep_gives_no_notice_of_a_mistyped_number.md) | The scenario is bound once more for each of those. No validation query is run for them. |
 | [A sweep computed with a quoted time, and labelled the point without it](sweep_labels_a_quoted_time_as_a_date.md) |  |
 | [A sweep's point differed from its scenario, if a question read a capture and its table](sweep_point_differs_when_a_question_asks_a_capture.md) |  |
@@ -799,6 +806,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1089 are mended
 
 | Bug | What the fix costs |
 |---|---|
+| [While its log is not read, a node takes a tenth of a second for each statement of an administrator](administrator_crawls_beside_a_stalled_log.md) |  |
 | [A backup or a restore hangs if one node's downloads from S3 do](backup_and_restore_hang_for_one_nodes_downloads.md) | As for uploads. |
 | [A backup fails or hangs if one node's uploads to S3 do](backup_fails_for_one_nodes_way_to_s3.md) | Over a link that is slower than that, the coordinator copies alone. It has no such limit. |
 | [A backup waits minutes for a node that loses S3 while it copies](backup_waits_for_a_node_that_loses_s3_midway.md) | One small read every five seconds, on each node that copies. |
@@ -984,6 +992,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1089 are mended
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
 | [Under `DateStyle` DMY, `d + interval '1 day' AS date` was taken for a cast of text](day_first_refuses_a_column_named_date.md) |  |
 | [Under `DateStyle DMY`, statements without a date are refused beside stored SQL that has one](day_first_scenario_does_not_see_a_views_capture.md) |  |
+| [Under `DMY`, a sweep over `'18-25'` is refused beside a view that casts a text to a date](day_first_session_refuses_a_sweep_over_bands_or_quoted_numbers.md) |  |
 | [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) |  |
 | [A dbt model with a unique index could not be built](dbt_model_with_a_unique_index_fails.md) | None. Like that constraint, it is not enforced. |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |

@@ -1,6 +1,6 @@
 # An interrupted capture can be listed as failed, and then commit
 
-State: open
+State: mended
 Class: wrong
 Found by: the promise check, seeds 940011 and 940012
 
@@ -8,10 +8,8 @@ Found by: the promise check, seeds 940011 and 940012
 
 **Cause.** An interruption gives `40001`, as a conflict does. `Session::run_in_transaction` then runs the statement again, and the lost attempt stays listed.
 
-**Fix.** None was tried. The session could give its client that `40001`, if it could tell an interruption from a conflict. To remove the old row would not do, since it is listed before the statement's node wakes up.
+**Fix.** A capture, refresh or alteration that was interrupted, or that a recovery or restore overtook, is not run again (`attempts_max` in `session/src/access/writes.rs`). Its client gets the `40001`. To remove the old row would not do, since it is listed before the statement's node wakes up. An attempt that loses to another write is still listed as failed, and tried again.
 
-**Way round.** Go by the statement's own outcome, or by the `committed` row.
+**Test.** `cluster::a_capture_that_is_listed_as_interrupted_never_commits`.
 
-**Test.** The episodes `suspended_machine` and `blank_voter_without_spares` of the promise check, by chance. There is no script yet.
-
-**Cost.** None.
+**Cost.** The client must send an interrupted capture again.

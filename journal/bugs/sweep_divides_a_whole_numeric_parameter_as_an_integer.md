@@ -1,6 +1,6 @@
 # A sweep computes with a whole `numeric` parameter as an integer
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the last fixes
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the last fixes
 
 **Cause.** `arguments` (`server/src/wire/parameters.rs`) leaves a whole value for each point to type, as the statement by itself would.
 
-**Fix.** None was built. To give it the described type everywhere fails `parameters::a_sweep_takes_the_fraction_that_it_has_described`, which wants the integers' quotient there. One of the two rules has to go. A cast, as in `$1::numeric`, says which is meant.
+**Fix.** A parameter that has been described has that type at every point, as in 0.4. One that has not, or that statements share, is still typed by each.
 
-**Test.** `bugs/open/wrong/sweep_divides_a_whole_numeric_parameter_as_an_integer.py`.
+**Test.** `parameters::a_sweep_takes_the_fraction_that_it_has_described`.
 
 **Cost.** None.
