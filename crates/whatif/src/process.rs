@@ -98,9 +98,12 @@ fn watch_for_panics() {
     }));
 }
 
-/// SIGHUP has PostgreSQL read its settings again, and a node has none to read. Unlike `SIG_IGN`, a handler is not passed on to etcd.
+/// SIGHUP has PostgreSQL read its settings again, and a node has none to read. Its etcd inherits this.
 pub fn outlast_hangups() -> Result<()> {
-    Ok(signal(SignalKind::hangup()).map(drop)?)
+    use nix::sys::signal::{SigHandler, Signal, signal};
+    // SAFETY: no handler is installed, and the former one is not called.
+    unsafe { signal(Signal::SIGHUP, SigHandler::SigIgn) }?;
+    Ok(())
 }
 
 /// Waits for SIGTERM or SIGINT. One that comes between two waits ends the second.
