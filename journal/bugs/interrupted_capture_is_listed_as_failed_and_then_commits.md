@@ -8,7 +8,7 @@ Found by: the promise check, seeds 940011 and 940012
 
 **Cause.** An interruption gives `40001`, as a conflict does. `Session::run_in_transaction` then runs the statement again, and the lost attempt stays listed.
 
-**Fix.** A capture, refresh or alteration that was interrupted, or that a recovery or restore overtook, is not run again (`attempts_max` in `session/src/access/writes.rs`). Its client gets the `40001`. To remove the old row would not do, since it is listed before the statement's node wakes up. An attempt that loses to another write is still listed as failed, and tried again.
+**Fix.** A capture, refresh or alteration that was interrupted, or that a recovery overtook, is not run again (`attempts_max` in `session/src/access/writes.rs`). Its client gets the `40001`. To remove the old row would not do, since it is listed before the statement's node wakes up. An attempt that loses to another write, or to a `RESTORE`, is still listed as failed, and tried again.
 
 **Test.** `cluster::a_capture_that_is_listed_as_interrupted_never_commits`.
 

@@ -26,7 +26,7 @@ def check(history, events, verdict):
     for event in events:
         if (event.kind, event.what) == ("fault", "failed disk"):
             without_disk[phases[bisect.bisect(starts, event.time) - 1]] += event.nodes
-    recoveries = [event.time for event in events if event.what == "recovery by the operator"]
+    recoveries = [_span(event, calls) for event in events if event.what == "recovery by the operator"]
     waits = {duty: [] for duty in DUTIES}
     large_waits = defaultdict(lambda: defaultdict(list))
     for call in calls:
@@ -51,6 +51,12 @@ def check(history, events, verdict):
             verdict.hold(RECOVERS, event.kind != "breach", None, event.what)
 
 
+def _span(recovery, calls):
+    """From the operator's command to the first answer that shows the catalog to be back."""
+    later = [call.end for call in calls if call.ok and call.start > recovery.time]
+    return recovery.time, min(later, default=recovery.time)
+
+
 def _check_error(call, spared, recoveries, verdict):
     if call.outcome in ANSWERS:
         return
@@ -59,7 +65,7 @@ def _check_error(call, spared, recoveries, verdict):
     kept = kept or (call.outcome == SENT_AWAY and not spared)
     if (call.kind, call.outcome) == ("snapshot", CONFLICT):
         # A recovery may have given up what an open transaction has read.
-        kept = any(call.start < time < call.end for time in recoveries)
+        kept = any(call.start < end and start < call.end for start, end in recoveries)
     verdict.hold(HONEST_ERRORS, kept, call, "no such error is documented for this")
     if call.outcome == "WI002":
         complaint = f"refused before the timeout of {call.timeout_s} s"

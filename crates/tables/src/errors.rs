@@ -9,12 +9,11 @@ pub const UNREADABLE: Code = Code::new(b"XX001");
 /// The write gave way to another, and can be tried again.
 pub const CONFLICT: Code = Code::new(b"40001");
 
-pub(crate) const OF_ANOTHER_HISTORY: &str =
-    "could not serialize access: the cluster was restored or recovered since the transaction began";
+pub(crate) const RECOVERED: &str = "could not serialize access: the cluster was recovered since the transaction began";
 
 /// Whether a [`CONFLICT`] came of a fault, and not of another's write.
 pub fn is_interruption(error: &Error) -> bool {
-    error.message.starts_with(cluster::INTERRUPTED) || error.message == OF_ANOTHER_HISTORY
+    error.message.starts_with(cluster::INTERRUPTED) || error.message == RECOVERED
 }
 
 pub fn from_cluster(error: cluster::Error) -> Error {

@@ -80,8 +80,9 @@ impl Savepoint {
     }
 }
 
-fn of_another_history() -> exact::Error {
-    exact::Error::new(crate::CONFLICT, crate::errors::OF_ANOTHER_HISTORY)
+fn of_another_history(snapshot: &Names) -> exact::Error {
+    let restored = "could not serialize access: the cluster was restored since the transaction began";
+    exact::Error::new(crate::CONFLICT, if snapshot.precede_a_recovery() { crate::errors::RECOVERED } else { restored })
         .with_hint("Nothing was changed. It is safe to try again.")
 }
 
@@ -253,14 +254,15 @@ impl Transaction {
         };
         let snapshot = self.snapshot.get_or_try_init(|| take().map_ok(Mutex::new)).await;
         let snapshot = snapshot.map_err(from_cluster)?.lock().clone();
-        if self.is_block && snapshot.precede_a_recovery() { Err(of_another_history()) } else { Ok(snapshot) }
+        if self.is_block && snapshot.precede_a_recovery() { Err(of_another_history(&snapshot)) } else { Ok(snapshot) }
     }
 
     /// To be called in each attempt to commit what was made from the snapshot. A merge takes that for the ancestor of what there is.
     pub async fn check_history(&self) -> Result<()> {
         let Some(snapshot) = self.snapshot.get() else { return Ok(()) };
         let now = self.cluster.names(|_| false).await.map_err(from_cluster)?;
-        if now.descend_from(&snapshot.lock()) { Ok(()) } else { Err(of_another_history()) }
+        let snapshot = snapshot.lock();
+        if now.descend_from(&snapshot) { Ok(()) } else { Err(of_another_history(&snapshot)) }
     }
 
     /// For a long statement that is the transaction's last, and will look up no other names than these. Without it, nothing
