@@ -5,6 +5,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be wrong
 
 - An error of encoding names no line, unless the file is in UTF-8.
+- A node that distrusted its own etcd's certificate once did not say so within 25 s, on a busy machine. Its log had only "an attempt to connect has just failed", which that of 0.4 has too.
 - A node whose disk has failed gives its clients' writes a bare `58030`, which the manual explains only as an unreadable record.
 - An empty `part-2` beside `part-1.parquet.1` is passed over in silence. An empty `_DONE` beside `000000_0` draws a notice at each read.
 - `INFER` loads `09:00-05:00` into a `timestamptz` as a time with an offset, though it could be a shift.
