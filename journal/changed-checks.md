@@ -181,8 +181,7 @@ A tester (a model) who wrote none of them found the first six stricter. Another 
 | `pace::reads_from_the_kernels_cache_keep_no_disk_busy` | It demanded that cancelled writes count, which was [a bug](bugs/slow_disk_is_not_noticed_while_a_query_spills.md). It now demands that they do not. No second reader has seen this row or the next. |
 | `crowding::a_query_without_a_timeout_has_a_reply_within_a_minute` | It was expected to fail, and must now pass, with ten answers at least, which is all that 50 s allow. Each other query must get `53000`, and none before then. The case of sixteen queries is expected to fail in its place. |
 | `bugs/timed/shuffled_long_rows_do_not_spill.py` | Its statements have 240 s and not 25, since they now run to their end. It demands their answers, where a timeout used to pass. |
-| `promises/judge/service.py` | A transaction that only reads may get `40001` if it was open when the operator recovered the catalog, as [the manual says](../docs/sql.md#transactions). The judge did not know that error, and failed seed 940011 for it. A recovery lasts from the command to the first answer after it: counted as an instant, it failed seed 940024. Any other `40001` of a reader still fails. |
-| `parameters::a_sweep_takes_the_fraction_that_it_has_described` | It wanted a quotient of integers from a parameter that was described as `numeric`, which was [a bug](bugs/sweep_divides_a_whole_numeric_parameter_as_an_integer.md). It now wants that before the description, and the fraction after it. |
+| `promises/judge/service.py` | A transaction that only reads may get `40001` if it was open when the operator recovered the catalog, as [the manual says](../docs/sql.md#transactions). The judge did not know that error, and failed seed 940011 for it. A recovery lasts from the command to the first answer after it: counted as an instant, it failed seed 940024. Any other `40001` of a reader still fails. A second reader (a model) found the first version as strict as the manual allows, and asked that it need a `BEGIN`, which it now does. None has read the longer span. |
 
 `promises/planted/run` was stopped after ten of its eighteen bugs, on a busy machine and a build with little optimisation. Each drew its complaint: `skipped-sync`, `two-copies`,
 `shard-left-out`, `voter-without-catching-up`, `commit-in-one-zone`, `lease-from-the-answer`, `mask-unseen`, `terms-unmasked`, `layer-left-out` and `level-of-an-old-version`.

@@ -49,6 +49,19 @@ The same for 1a30971d, with seed 7303:
 | All, slowest tenth | 7.4, 8.1, 6.9 | 8.2, 10.6, 7.6 |
 | Capturing, in times the plain query | 1.9, 2.0, 2.1 | 2.3, 2.1, 2.2 |
 
+The same for cfcf08e8, with seed 7404. No later fix touches a plain scenario.
+
+| | b1025e53 | cfcf08e8 |
+|---|---|---|
+| All, median | 73.0, 77.4, 68.5 | 69.7, 69.8, 83.1 |
+| All, slowest tenth | 8.7, 10.5, 8.0 | 8.4, 7.3, 10.7 |
+| Larkspur, median | 151, 133, 142 | 125, 115, 132 |
+| cliffs, median | 44, 51, 50 | 49, 58, 50 |
+| tariffs, median | 50, 48, 50 | 56, 56, 54 |
+| Capturing, in times the plain query | 2.0, 2.1, 2.2 | 2.2, 1.8, 2.1 |
+
+The ranges are apart for Larkspur, 12% lower, and for tariffs, 12% higher. Neither was profiled.
+
 ## After 0.2
 
 Version 0.2 (014bd24, old) against cb966b7 (new), on Larkspur's captures and scenarios. Later commits were not measured.

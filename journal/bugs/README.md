@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1094 are mended, and 67 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1094 are mended, and 72 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -9,6 +9,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 |---|---|
 | [Giving a side up can leave unreadable what that side has freed, to erase rows or to make room](given_up_side_frees_files_to_erase_or_make_room.md) | lost |
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
+| [Under `DMY`, a subquery's date for a parameter has the month first beside a view that casts a text](day_first_subquery_sets_a_parameter_beside_a_view_that_casts.md) | wrong |
 | [An emptied Parquet file without an ending can pass for a marker](emptied_file_with_another_start_gives_fewer_rows.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
@@ -16,9 +17,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | wrong |
 | [`INFER` rounds a month's last instant into the next](infer_rounds_a_months_last_instant_into_the_next.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
+| [Under `DMY`, a sweep's `'01.04'` has the month first if stored SQL adds the year](listed_day_and_month_is_read_with_the_month_first.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | wrong |
+| [A sweep computes with a whole `numeric` parameter as an integer](sweep_divides_a_whole_numeric_parameter_as_an_integer.md) | wrong |
 | [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Under `ALLOW (ALL)`, more forms of a hidden id let a grantee read one customer's fee](coarse_or_second_key_still_singles_out_a_customer.md) | security |
@@ -29,6 +32,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [Every write waits for four or more nodes behind one firewall](every_write_waits_for_four_nodes_behind_one_firewall.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
+| [After a recovery, `whatif.health` once kept counting one missing copy](health_misses_one_copy_after_a_recovery.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [On starved cores, writes can wait 30 s for a lossy zone to step aside](lossy_zone_steps_aside_late.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
@@ -45,6 +49,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [Under `DMY`, `SET $v = '1.2.3'` can be refused though no capture casts it](day_first_refuses_a_version_that_no_capture_casts.md) | refused |
+| [Under `DMY`, a view is refused whose scenario sets a doubtful date by a subquery](day_first_session_cannot_read_a_view_whose_subquery_sets_a_date.md) | refused |
 | [Under `ALLOW (ALL)`, a grantee may not set a whole amount that a `*` hands to a window without an order](grantee_cannot_scale_an_amount_that_only_a_star_hands_to_a_window.md) | refused |
 | [A grantee is refused a declared statement on a table that the query does not read](grantee_is_refused_a_declared_statement_on_an_unread_table.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
@@ -522,7 +527,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
 | [A sweep over a range of keys gave hundreds of notices, and a statement's question repeated earlier ones](sweep_and_statements_question_repeat_notices.md) |  |
 | [A sweep described a parameter as an integer if one of its points was one](sweep_describes_a_parameter_by_its_one_whole_point.md) |  |
-| [A sweep computes with a whole `numeric` parameter as an integer](sweep_divides_a_whole_numeric_parameter_as_an_integer.md) |  |
 | [A sweep of many points gave no notice of a mistyped number](sweep_gives_no_notice_of_a_mistyped_number.md) | The scenario is bound once more for each of those. No validation query is run for them. |
 | [A sweep computed with a quoted time, and labelled the point without it](sweep_labels_a_quoted_time_as_a_date.md) |  |
 | [A sweep's point differed from its scenario, if a question read a capture and its table](sweep_point_differs_when_a_question_asks_a_capture.md) |  |
@@ -841,6 +845,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [A node that nobody had retired exited with success, as if it had been](forgotten_node_exits_as_retired.md) |  |
 | [While the node whose voter leads is frozen, no voter is replaced](frozen_leader_node_stops_writes.md) |  |
 | [A folder of format 1 on a full disk is never served again](full_disk_is_never_migrated.md) |  |
+| [A hangup ends the etcd of a node that runs under `nohup`](hangup_under_nohup_ends_a_voters_etcd.md) |  |
 | [Health was 0 while a temporary table's files lacked copies](health_overlooks_temporary_tables.md) | For each look at health, a node whose sessions have temporary files asks their holders about them. |
 | [The node with a failed disk said that no copy was missing](health_says_whole_on_a_failed_disk.md) |  |
 | [A client that rested after a pipeline held up a stop](idle_client_after_a_pipeline_holds_up_a_stop.md) |  |

@@ -63,7 +63,7 @@ def _check_error(call, spared, recoveries, verdict):
     allowed = REFUSALS if call.kind in READS | VIEWS else REFUSALS | {"40003", CONFLICT}
     kept = call.outcome in allowed or call.outcome.startswith("53")
     kept = kept or (call.outcome == SENT_AWAY and not spared)
-    if (call.kind, call.outcome) == ("snapshot", CONFLICT):
+    if (call.kind, call.outcome) == ("snapshot", CONFLICT) and call.sql.startswith("BEGIN"):
         # A recovery may have given up what an open transaction has read.
         kept = any(call.start < end and start < call.end for start, end in recoveries)
     verdict.hold(HONEST_ERRORS, kept, call, "no such error is documented for this")

@@ -71,6 +71,7 @@ pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argu
     let mut total_bytes = 0;
     for &Parameter { bytes, is_binary, oid, is_shared, widened_oid, is_narrow } in parameters {
         governor::checkpoint();
+        let is_shared = is_shared || widened_oid.is_some();
         let argument = match argument(bytes, is_binary, oid, order)? {
             Argument::Typed(value, ty) if is_shared => Argument::Untyped(value.to_text(ty)),
             Argument::Array(text, _) if is_shared => Argument::Untyped(text),

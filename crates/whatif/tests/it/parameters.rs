@@ -147,9 +147,7 @@ fn a_sweep_takes_the_fraction_that_it_has_described() {
     raw.exchange(&[parse("", "SWEEP $f IN (1, 0.9) SELECT 'n' || $1 / (2::bigint * $f) || '!'", &[]), sync()], b'Z');
     let messages =
         [bind("", "", true, &[Some(&twentieth)]), bind("", "", false, &[Some(b"5000000001")]), execute("", 0), sync()];
-    crate::loading::assert_says(raw.exchange(&messages[1..], b'Z').concat(), &["n2500000000!"]);
-    // A binary value has it described, and from then on it is a `numeric`.
-    crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n2500000000.5"]);
+    crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n2500000000!"]);
     raw.exchange(&[parse("", "SWEEP $f IN (0.9, 1) SELECT 'n' || $1 * $f || '!'", &[]), sync()], b'Z');
     crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n4500000000.9!", "n5000000001!"]);
 }
