@@ -2,6 +2,35 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## The whole deck on 0.5
+
+The deck has 66 episodes on five nodes, and 72 on nine. Each was dealt once, in a share of every third or fourth card. Three to six runs went side by side on 16 cores,
+while builds and tests had the other 16. **So the machine was never idle:** its load was 50 to 570. The programs were optimised.
+
+| Program | Seed (nodes) | Episodes | Outcome |
+|---|---|---|---|
+| 52307c00 | 940001 (5) | A quarter | Passed |
+| 52307c00 | 940002 (5) | A quarter | **Failed**: a capture got `WI002` before its timeout. That is mended. |
+| 52307c00 | 940003 (5) | A quarter | **Failed**: two captures were listed as failed, and took effect. That is mended. |
+| 52307c00 | 940004 (5) | 12 of a quarter | **Failed**: [the catalog stopped again after a recovery](bugs/recover_ends_before_the_catalog_survives_a_loss.md) |
+| 52307c00 | 940011, 940012 (9) | With zones: a third each | **Failed**: in each, [an interrupted capture committed](bugs/interrupted_capture_is_listed_as_failed_and_then_commits.md). The first also met [a mistake of the judge's](changed-checks.md). |
+| 52307c00 | 940013 (9) | With zones: a third | Passed |
+| cfcf08e8 | 940021, 940022, 940023 (5) | A quarter each | Passed |
+| cfcf08e8 | 940024 (5) | 7 of a quarter | **Failed**: [health kept counting a missing copy](bugs/health_misses_one_copy_after_a_recovery.md), which is open. A complaint of `40001` was the judge's mistake again. |
+| cfcf08e8 | 940031 (9) | With zones: a quarter | Passed |
+| cfcf08e8 | 940034 (9) | With zones: a quarter | **Failed**: the same missing copy, after a large zone's loss |
+| cfcf08e8 | 40003 (9) | 4 on zones. Which four it first had was not recorded. | **Failed**: [no write in 30 s beside a lossy zone](bugs/lossy_zone_steps_aside_late.md). Writes resumed in time after the zone's loss. |
+| cfcf08e8 | 40010 (7), 81003 (5) | `bugs/history.py`, for 200 s | Passed. What failed them before is not mended. |
+
+Nothing was lost, and no answer was stale or wrong, in any. A run ends at an episode from which the cluster does not become whole, so 940004 and 940024 left cards undealt.
+Not among these: several placement groups, seed 80060, `--own-etcd`, `--by-name`, `--ruin` and the planted bugs. The fixes after cfcf08e8 are to a stalled log, `SIGHUP`, dates, and a capture that meets a restore.
+
+A tester (a model) ran a recorder and a checker of their own on 52307c00, with seeds 940100 to 940109. They found two bugs of stopping, and no loss or wrong answer.
+Seeds 940103 and 940108 gave [leads](leads.md), and 940106 failed in the harness. Another upgraded loaded clusters of b1025e53 and b3086fd to cfcf08e8, with three kills each, and restored a backup of b1025e53 (seed 940240).
+The 183, 157 and 183 answers were as before, once the changelog's steps were taken.
+
+The random tests of nested questions and of time zones each ran for half an hour on 52307c00, and found nothing: seeds 940400000 to 940402999, and 940500000 to 940502303.
+
 ## Sixty nodes, the exchange and lakes
 
 By a tester who wrote none of the product. The load on 32 cores was 15 to 460, and all runs but the first were confined to between three and seven of them. Runs of `promises/` dealt the named episodes once.

@@ -32,7 +32,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [Every write waits for four or more nodes behind one firewall](every_write_waits_for_four_nodes_behind_one_firewall.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
-| [After a recovery, `whatif.health` once kept counting one missing copy](health_misses_one_copy_after_a_recovery.md) | faults |
+| [After a recovery or a zone's loss, `whatif.health` can keep counting one missing copy](health_misses_one_copy_after_a_recovery.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [On starved cores, writes can wait 30 s for a lossy zone to step aside](lossy_zone_steps_aside_late.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
@@ -78,7 +78,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [A write waits 12 to 19 s when voters are paused](writes_wait_for_successors_of_paused_voters.md) | slow |
 | [The promise check can miss a lease that counts from a delegate's answer](check_misses_a_planted_lease.md) | checks |
 | [A test of a power cut once waited in vain for the cluster to ask for a recovery](test_of_a_power_cut_once_waited_in_vain.md) | checks |
-| [The fuzzer's seed 16 has timed out twice under load, and a test of the migration once](tests_have_timed_out_under_load.md) | checks |
+| [The fuzzer's seed 16 has timed out three times under load, and a test of the migration once](tests_have_timed_out_under_load.md) | checks |
 
 ## Mended: lost data
 
