@@ -23,3 +23,19 @@ Only one whose stored SQL has such a place runs with the month first, and only a
 
 Three parts have no statement's binder. A default and a sweep's values are computed as they are parsed, so they are parsed once more. A sweep's string has no type yet, and counts as a date if it can be one. A query on `pg_catalog` checks each value as it casts it.
 A named scenario is bound anew for each capture, so its tree is checked for what any types could make a date.
+
+## At the value
+
+All of the above decided by the statement's text, and still [read a view's rows with the month first](bugs/view_reads_the_month_first_under_dmy.md). A text cannot tell what a column or a parameter will hold.
+So the cast now decides, for each value: under `DMY` it refuses one that the two orders read differently, whoever wrote the cast. That took out the second and third binding of each statement,
+the marks on views, the guesses about a sweep's texts, and the search for parameters that a capture casts. A stored literal keeps its meaning [as it does in another time zone](a-sessions-zone.md#stored-literals).
+
+A capture that was made with the month first has plain casts in its stored plans. Three ways were weighed, and the last was built.
+
+| Way | Against it |
+|---|---|
+| Rewrite each plan as it is run | A parameter's cast has been folded by then. |
+| Rewrite the residual for the asker | Cached levels and totals are shared between sessions. |
+| Count the scenario as not declared, and rewrite the rerun | It costs a rerun. So it is done only if the scenario brings a text, and its level's residual has such a cast. |
+
+`REFRESH CAPTURE` under `DMY` runs the rewritten query once for its errors, so that the stored plan stays as it was.

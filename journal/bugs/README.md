@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1094 are mended, and 72 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1100 are mended, and 68 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -9,7 +9,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 |---|---|
 | [Giving a side up can leave unreadable what that side has freed, to erase rows or to make room](given_up_side_frees_files_to_erase_or_make_room.md) | lost |
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
-| [Under `DMY`, a subquery's date for a parameter has the month first beside a view that casts a text](day_first_subquery_sets_a_parameter_beside_a_view_that_casts.md) | wrong |
 | [An emptied Parquet file without an ending can pass for a marker](emptied_file_with_another_start_gives_fewer_rows.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
@@ -17,7 +16,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | wrong |
 | [`INFER` rounds a month's last instant into the next](infer_rounds_a_months_last_instant_into_the_next.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
-| [Under `DMY`, a sweep's `'01.04'` has the month first if stored SQL adds the year](listed_day_and_month_is_read_with_the_month_first.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | wrong |
@@ -48,8 +46,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
-| [Under `DMY`, `SET $v = '1.2.3'` can be refused though no capture casts it](day_first_refuses_a_version_that_no_capture_casts.md) | refused |
-| [Under `DMY`, a view is refused whose scenario sets a doubtful date by a subquery](day_first_session_cannot_read_a_view_whose_subquery_sets_a_date.md) | refused |
 | [Under `ALLOW (ALL)`, a grantee may not set a whole amount that a `*` hands to a window without an order](grantee_cannot_scale_an_amount_that_only_a_star_hands_to_a_window.md) | refused |
 | [A grantee is refused a declared statement on a table that the query does not read](grantee_is_refused_a_declared_statement_on_an_unread_table.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
@@ -238,6 +234,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [Trailing spaces counted when a `varchar` was compared with a `character`](character_compares_with_trailing_spaces.md) | Those refusals, also for an older `text` column, whose answer was right; `ALTER COLUMN … TYPE` records the type. A parameter of type `character[]` is refused. Such a comparison with a `varchar` skips no files. An older capture that has such a comparison is now bound to another plan, and so is rerun until it is refreshed. The format has a new optional field, `is_varchar`, and two new variants, `Function::Unpadded` and `Argument::Character`, which an older node refuses where they occur. |
 | [A class on a table that the query does not read froze that table](class_on_a_table_that_the_query_does_not_read_freezes_it.md) | A capture that already has such a line keeps it until `CREATE OR REPLACE CAPTURE`. |
 | [ORDER BY and LIMIT after a query in parentheses applied to its result](clauses_after_a_parenthesis.md) | A clause that comes twice is now `42601`, as in PostgreSQL. |
+| [A client that asks for a time zone when it connects gets the dates of UTC](clients_time_zone_is_dropped.md) | None in UTC. In another zone a conversion is computed a row at a time, and rules out no file. |
 | [`CREATE OR REPLACE CAPTURE c CLONE c` undoes an `ALTER … ALLOW` that overlaps it](clone_of_itself_undoes_an_allow.md) |  |
 | [A named scenario gave the baseline after a swap of columns in a reloaded table](column_swap_after_a_reload_gives_the_baseline.md) | 16 bytes or so in a scenario's entry for each such table. [A view's own statements](views_question_misses_a_reload.md) have a check of their own. |
 | [`COMMIT AND CHAIN` is not understood](commit_and_chain_is_not_understood.md) |  |
@@ -264,6 +261,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [01/04/2026 was always loaded as 4 January](day_first_dates_cannot_be_declared.md) |  |
 | [Under `DateStyle DMY`, a text parameter that a capture casts had the month first](day_first_parameter_of_a_capture_has_the_month_first.md) | A statement walks a capture's plan once for each text parameter. |
 | [Under `DateStyle DMY`, a scenario that reaches a capture through a view has the month first](day_first_scenario_through_a_view_has_the_month_first.md) |  |
+| [Under `DMY`, a subquery's date for a parameter has the month first beside a view that casts a text](day_first_subquery_sets_a_parameter_beside_a_view_that_casts.md) | Under `DMY`, a scenario with a text is rerun if the capture's residual casts a text with the month first. |
 | [Under `DateStyle DMY`, a sweep's value has the month first](day_first_sweep_value_has_the_month_first.md) | Under `DMY`, a sweep cannot list `'1.2.3'`, as in version 0.4. |
 | [Under `DateStyle DMY`, a part of a sweep's text still had the month first](day_first_sweep_value_still_has_the_month_first.md) | Under `DMY`, a sweep of codes such as `plan 7` gets `0A000` beside a view that casts a text to a date. |
 | [Under `DMY`, a subquery sets a parameter that a capture reads with the month first](day_first_text_from_a_subquery_sets_a_parameter_month_first.md) |  |
@@ -353,6 +351,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [A node went on answering from a catalog that it had found to be old](lease_outlives_a_refused_catalog.md) |  |
 | [A DELETE on a left-joined table left padded rows that a rerun does not have](left_join_takes_another_tables_uniqueness.md) | The query is planned once for each such question. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
 | [`CREATE TABLE AS` gave a scale out of a subquery with `LIMIT ALL`](limit_all_gives_a_scale.md) | A `WITH` query with `LIMIT ALL` now [loses a scale](folded_case_loses_its_scale_on_the_way_up.md), as one with any other limit does. |
+| [Under `DMY`, a sweep's `'01.04'` has the month first if stored SQL adds the year](listed_day_and_month_is_read_with_the_month_first.md) |  |
 | [Only the first page of a spoilt S3 listing was loaded](listing_ends_early_in_silence.md) |  |
 | [A literal that was the subject of a `CASE` lost its trailing spaces beside a `character`](literal_subject_of_case_loses_its_spaces.md) |  |
 | [A load that overlaps a `TRUNCATE` leaves a file's rows in the table twice, though `NEW_FILES` is used](load_beside_a_truncate_takes_a_file_twice.md) | A stored field. The later of the two gets `40001`, or is run again if it is a transaction by itself. |
@@ -583,6 +582,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [A view with a list of names over `answer()` shows another column after renames](view_of_answer_follows_names_through_a_rename.md) | Reading such a view looks up those tables once more. |
 | [A view of `answer()`, or of `what_if()` in rarer spellings, swaps columns once its capture is replaced](view_of_answer_or_dollar_quoted_what_if_still_swaps_columns.md) |  |
 | [A view of `what_if()` shows one column under another's name once its capture is replaced](view_of_what_if_swaps_columns_when_its_capture_is_replaced.md) |  |
+| [Under `DMY`, a view that casts `'01/04/2026'` gives 4 January](view_reads_the_month_first_under_dmy.md) | Under `DMY`, a view over texts that do have the month first is refused too. |
 | [A view of `COMPARE STEPWISE` shows a statement with one space more](view_shows_a_statement_with_another_space.md) |  |
 | [A view with a list of names over `TABLE what_if(…)` swaps its columns](view_with_names_over_table_what_if_swaps_columns.md) |  |
 | [After a reload, a view's change missed a capture that has the table by an earlier name](views_change_misses_a_renamed_capture.md) | That holds for any such view of several relations, whether or not it reads that capture. |
@@ -996,7 +996,9 @@ Each has a page: how it showed, its cause, its fix and its test. 1094 are mended
 | [Sweeps in `FROM` that each fit alone got `53200`](crowded_statement_in_from_is_refused.md) | Its finished points are computed again. A sweep that has sent rows to its client can still be refused. |
 | [An expression over `current_date` alone failed though there was no row](current_date_fails_without_rows.md) | A statement that has a stable value and a constant that fails is bound twice. |
 | [Under `DateStyle` DMY, `d + interval '1 day' AS date` was taken for a cast of text](day_first_refuses_a_column_named_date.md) |  |
+| [Under `DMY`, `SET $v = '1.2.3'` can be refused though no capture casts it](day_first_refuses_a_version_that_no_capture_casts.md) | As for [a parameter that is cast](day_first_subquery_sets_a_parameter_beside_a_view_that_casts.md). |
 | [Under `DateStyle DMY`, statements without a date are refused beside stored SQL that has one](day_first_scenario_does_not_see_a_views_capture.md) |  |
+| [Under `DMY`, a view is refused whose scenario sets a doubtful date by a subquery](day_first_session_cannot_read_a_view_whose_subquery_sets_a_date.md) | The same view with a literal is now refused too. Write `2026-01-04` in it. |
 | [Under `DMY`, a sweep over `'18-25'` is refused beside a view that casts a text to a date](day_first_session_refuses_a_sweep_over_bands_or_quoted_numbers.md) |  |
 | [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) |  |
 | [A dbt model with a unique index could not be built](dbt_model_with_a_unique_index_fails.md) | None. Like that constraint, it is not enforced. |

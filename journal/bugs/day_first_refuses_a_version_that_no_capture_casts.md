@@ -1,6 +1,6 @@
 # Under `DMY`, `SET $v = '1.2.3'` can be refused though no capture casts it
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes to purges, grants and dates
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes to purges, grants and dates
 
 **Cause.** `casts_to_date` (`capture/src/ask/dated_parameters.rs`) takes every text that an operator makes for a carrier of the parameter.
 
-**Fix.** None was tried. `RESET DateStyle` for that statement.
+**Fix.** [Each cast that is left in a plan refuses such a value when it meets one](../where-a-text-becomes-a-date.md#at-the-value). This value meets none.
 
-**Test.** `bugs/open/refused/day_first_refuses_a_version_that_no_capture_casts.py`.
+**Test.** `load_dates::with_the_day_first_a_cast_refuses_an_ambiguous_value_wherever_it_is_written`.
 
-**Cost.** None.
+**Cost.** As for [a parameter that is cast](day_first_subquery_sets_a_parameter_beside_a_view_that_casts.md).

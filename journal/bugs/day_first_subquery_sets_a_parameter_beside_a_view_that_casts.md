@@ -1,6 +1,6 @@
 # Under `DMY`, a subquery's date for a parameter has the month first beside a view that casts a text
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the last fixes to captures, dates and purges
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the last fixes to captures, dates and purges
 
 **Cause.** [The check of that value](day_first_text_from_a_subquery_sets_a_parameter_month_first.md) is not made under `Dates::AsStored`.
 
-**Fix.** None was tried. Where the value is known, it is no longer known whether its statement is the session's or a view's. Use an ISO date.
+**Fix.** [Each cast that is left in a plan refuses such a value when it meets one](../where-a-text-becomes-a-date.md#at-the-value). It no longer matters who has set the parameter.
 
-**Test.** `bugs/open/wrong/day_first_subquery_sets_a_parameter_beside_a_view_that_casts.py`.
+**Test.** `load_dates::with_the_day_first_a_cast_refuses_an_ambiguous_value_wherever_it_is_written`.
 
-**Cost.** None.
+**Cost.** Under `DMY`, a scenario with a text is rerun if the capture's residual casts a text with the month first.

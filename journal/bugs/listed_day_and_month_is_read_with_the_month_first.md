@@ -1,6 +1,6 @@
 # Under `DMY`, a sweep's `'01.04'` has the month first if stored SQL adds the year
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the last fixes to captures, dates and purges
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the last fixes to captures, dates and purges
 
 **Cause.** `may_have_a_day_first` (`language/src/bind/dates.rs`) lets two numbers pass unless a slash is between them.
 
-**Fix.** To count any two numbers was tried, and [refused bands and fractions](day_first_session_refuses_a_sweep_over_bands_or_quoted_numbers.md). Use `to_date`.
+**Fix.** [Each cast that is left in a plan refuses such a value when it meets one](../where-a-text-becomes-a-date.md#at-the-value). Nothing guesses at a sweep's texts any more.
 
-**Test.** `bugs/open/wrong/listed_day_and_month_is_read_with_the_month_first.py`.
+**Test.** `load_dates::with_the_day_first_a_cast_refuses_an_ambiguous_value_wherever_it_is_written`.
 
 **Cost.** None.

@@ -37,7 +37,7 @@ macro_rules! exprs {
                 aggregates.$iter().map(|(_, exact::Aggregate { argument, .. })| argument).collect()
             }
             Plan::Window { window, .. } => window.calls.$iter().flat_map(|(_, call)| call.$exprs()).collect(),
-            Plan::Series { series: exact::Series { start, stop, step }, .. } => vec![start, stop, step],
+            Plan::Series { series: exact::Series { start, stop, step, .. }, .. } => vec![start, stop, step],
             Plan::Limit { offset, count, .. } => vec![offset, count],
             _ => vec![],
         }
@@ -150,8 +150,28 @@ impl Plan {
 
     /// These rules, and those of the time zones that it may look up.
     pub fn zone_rules(&self, mut rules: ZoneRules) -> ZoneRules {
-        self.walk(&mut |plan| plan.exprs().into_iter().for_each(|expr| rules.include(expr)));
+        self.walk(&mut |plan| {
+            plan.exprs().into_iter().for_each(|expr| rules.include(expr));
+            match plan {
+                Plan::Series { series, .. } => rules.include_zone(series.zone),
+                Plan::Window { window, .. } => window.calls.iter().for_each(|(_, call)| rules.include_zone(call.frame.zone)),
+                _ => {}
+            }
+        });
         rules
+    }
+
+    /// Whether it makes a date of a text with the month first.
+    pub fn reads_month_first(&self) -> bool {
+        self.contains(&|plan| plan.exprs().into_iter().any(|expr| expr.contains(&Expr::reads_month_first)))
+    }
+
+    /// The same plan as it is run for a session with these settings. With the day first, each such cast refuses a text whose order matters.
+    pub fn for_reader(mut self, dates: exact::Dates) -> Plan {
+        if dates.is_day_first() {
+            self.walk_mut(&mut |plan| plan.exprs_mut().into_iter().for_each(Expr::refuse_ambiguous_dates));
+        }
+        self
     }
 
     /// The same plan with new numbers for all columns that it defines, so that it can stand beside the original.

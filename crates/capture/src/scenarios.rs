@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use exact::{Code, Error, Result};
+use exact::{Code, Dates, Error, Result};
 use itertools::Itertools;
 use language::{Class, Command, CreateCapture, CreateScenario, Declaration, Mention, Name, Statement, WhatIf};
 use statement::{Call, Scope};
@@ -30,8 +30,8 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String, describe
     let declarations: Vec<_> =
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
     create.what_if.check_parameters(&declarations)?;
-    let body = bind(call, &create.what_if, text, &[], describe).await?;
-    write_out(&call.transaction, create.what_if.clone(), Some(create), &mut vec![]).await?;
+    let body = bind(call, &create.what_if, (text, call.dates), &[], describe).await?;
+    write_out(&call.transaction, create.what_if.clone(), Some(create), &mut vec![], call.dates).await?;
 
     let entry = Entry::new(call.user.reference(), language::Table::of_fields(name, &[]), vec![], body);
     let intent = Intent::Create {
@@ -47,12 +47,12 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String, describe
 pub async fn refresh(call: &Call, name: &Name, describe: &Describe<'_>) -> Result<()> {
     let old = call.transaction.find(&name.text).await?.ok_or_else(|| unknown(Kind::Scenario, name))?;
     call.user.check_may_remove(&old.entry, Kind::Scenario)?;
-    let text = old.entry.scenario_text().expect("it is a scenario");
+    let Body::Scenario(NamedScenario { text, dates, .. }) = &old.entry.body else { unreachable!("it is a scenario") };
     let rebinding = async {
         let Command::CreateScenario(create) = Statement::parse(&NamedScenario::statement(text))?.command else {
             unreachable!("the statement creates a scenario")
         };
-        bind(call, &create.what_if, create.text, old.entry.asked(), describe).await
+        bind(call, &create.what_if, (create.text, *dates), old.entry.asked(), describe).await
     };
     let mut entry = Entry::clone(&old.entry);
     entry.body = rebinding.await.map_err(in_definition)?;
@@ -65,7 +65,7 @@ pub async fn refresh(call: &Call, name: &Name, describe: &Describe<'_>) -> Resul
 async fn bind(
     call: &Call,
     what_if: &WhatIf,
-    text: String,
+    (text, dates): (String, Dates),
     before: &[Binding],
     describe: &Describe<'_>,
 ) -> Result<Body> {
@@ -85,7 +85,7 @@ async fn bind(
             return Err(unknown(Kind::Table, table));
         }
     }
-    Ok(Body::Scenario(NamedScenario { calls: Some(Calls::of(&statement, describe).await?), text, names }))
+    Ok(Body::Scenario(NamedScenario { calls: Some(Calls::of(&statement, describe).await?), text, names, dates }))
 }
 
 /// The lines of `ALLOW` that these named scenarios need on the tables that a capture `reads`. The client is told them.
@@ -100,7 +100,7 @@ pub(crate) async fn lines_needed(
     let (transaction, mut all) = (&call.transaction, vec![]);
     for name in names {
         let (mut lines, mut used) = (vec![], vec![]);
-        let what_if = written_out(transaction, WhatIf::default().after(name.clone()), &mut used).await?;
+        let what_if = written_out(transaction, WhatIf::default().after(name.clone()), &mut used, call.dates).await?;
         used.iter().try_for_each(|scenario| call.user.check(Some(language::Privilege::Usage), scenario))?;
         for step in what_if.steps() {
             let Some(target) = step.table() else {
@@ -148,8 +148,8 @@ fn named_as_in(pinned: &[PinnedTable], now: &Entry) -> language::Table {
 }
 
 /// The statements, with the named scenarios among them written out. Those are added to the `used`.
-pub async fn written_out(transaction: &Transaction, what_if: WhatIf, used: &mut Vec<Arc<Entry>>) -> Result<WhatIf> {
-    write_out(transaction, what_if, None, used).await
+pub async fn written_out(transaction: &Transaction, what_if: WhatIf, used: &mut Vec<Arc<Entry>>, reader: Dates) -> Result<WhatIf> {
+    write_out(transaction, what_if, None, used, reader).await
 }
 
 async fn write_out(
@@ -157,6 +157,7 @@ async fn write_out(
     mut what_if: WhatIf,
     creating: Option<&CreateScenario>,
     used: &mut Vec<Arc<Entry>>,
+    reader: Dates,
 ) -> Result<WhatIf> {
     let (mut uses, mut bytes) = (0, creating.map_or(0, |create| create.text.len()));
     loop {
@@ -176,8 +177,8 @@ async fn write_out(
         let text = found.entry.scenario_text().expect("it is a scenario");
         (uses, bytes) = (uses + 1, bytes + text.len());
         let mut written = what_if.with_first_use_written_out(text, text)?;
-        if written.steps().iter().any(|step| step.is_joined) || !transaction.is_as_written(&found.entry).await? {
-            let resolved = Box::pin(transaction.write_out_scenario(&found.entry)).await;
+        if written.steps().iter().any(|step| step.is_joined) || !transaction.is_as_written(&found.entry, reader).await? {
+            let resolved = Box::pin(transaction.write_out_scenario(&found.entry, reader)).await;
             let resolved = resolved.map_err(|error| Error { position: Some(name.position), ..error })?;
             written = what_if.with_first_use_written_out(text, &resolved)?;
         }

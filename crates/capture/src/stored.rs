@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use algebra::{Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs};
-use exact::{Error, Result};
-use language::{Binder, CreateCapture, Declaration, Declared, Definition, Field, Name, Parameter, Scenario};
+use exact::{Code, Error, Result, Type, Value};
+use language::{Binder, CreateCapture, Declaration, Declared, Definition, Edit, Field, Name, Parameter, Scenario};
 use provenance::{Admission, Polynomials, Variables};
 use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
@@ -131,7 +131,7 @@ impl Capture {
     pub(crate) fn binder<'a>(&'a self, entry: &'a Entry) -> Binder<'a> {
         let origin = entry.origin().expect("it is a capture");
         let at = origin.captured_at.digits().expect("it is a timestamp") as i64;
-        Binder::new(&self.declaration.tables, &origin.arguments).at_time(at)
+        Binder::new(&self.declaration.tables, &origin.arguments).at_time(at).with_dates(origin.dates)
     }
 
     /// Its definition, bound again over the tables as they were captured, by a binder that `adjust` has prepared.
@@ -155,7 +155,12 @@ impl Capture {
         scenario: &'a Scenario,
     ) -> Result<Admission<'a>> {
         crate::exposure::check(call, entry, self, &scenario.changes).await?;
-        self.fit(scenario)
+        let admission = self.fit(scenario)?;
+        if call.dates.is_day_first() && brings_a_text(scenario) && self.polynomials.content.residual_for(admission.presumed()).reads_month_first() {
+            let message = "under DateStyle DMY, the scenario has texts, and the capture reads dates with the month first";
+            return Err(Error::new(Code::UNDECLARED, message).with_hint("Make the capture under DMY too, or RESET DateStyle."));
+        }
+        Ok(admission)
     }
 
     /// Why the scenario's text fits no class, if it does not.
@@ -169,4 +174,14 @@ impl Capture {
         self.doubts.check(scenario)?;
         self.check_one_edition(scenario, admission.presumed()).map(|()| admission)
     }
+}
+
+fn brings_a_text(scenario: &Scenario) -> bool {
+    let is_text = |value: &Value| matches!(value, Value::Text(_));
+    scenario.parameters.iter().any(|(_, value)| is_text(value))
+        || scenario.changes.iter().any(|change| match &change.edit {
+            Edit::Update { set, .. } => set.iter().any(|(_, value)| value.ty() == Type::Text),
+            Edit::Insert { rows } => rows.iter().flatten().any(is_text),
+            Edit::Delete { .. } => false,
+        })
 }

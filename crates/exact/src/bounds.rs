@@ -126,7 +126,8 @@ impl Expr {
         let literal_other_than = |index, banned: &[i64]| {
             literal(index).is_some_and(|value| banned.iter().all(|banned| value.compare(&Value::Int(*banned)).is_ne()))
         };
-        match function {
+        // Strictly, a zone's clocks may show a time beyond the range on PostgreSQL's first day and last.
+        match function.with_dates().1 {
             Negate | Abs if ty.is_float() => false,
             Divide if ty.is_float() => true,
             Add | Subtract | Multiply | Negate | Abs => {
@@ -204,7 +205,7 @@ impl Expr {
             }
             _ => (None, false),
         };
-        let nullable = match function {
+        let nullable = match function.with_dates().1 {
             IsNull | Same | NotNull(_) | Presumed(_) | Hash | Concat => false,
             Coalesce | Greatest | Least => args.iter().all(|arg| arg.nullable),
             Lookup(_) | NullIf | ToChar | RegexMatch | RegexGroup => true,

@@ -200,6 +200,10 @@ impl fmt::Display for Expr {
         };
         match (function, function.operator()) {
             (_, Some(symbol)) => write!(f, "{}", args.iter().map(operand).format(&format!(" {symbol} "))),
+            (Function::Local(dates, function), _) => {
+                write!(f, "{}", Expr::Call { function: (**function).clone(), args: args.clone(), ty: *ty })?;
+                if dates.zone.is_utc() { f.write_str(" unless ambiguous") } else { write!(f, " in {}", dates.zone) }
+            }
             (Function::Not, _) => write!(f, "NOT {}", operand(&args[0])),
             (Function::Negate, _) => write!(f, "-{}", operand(&args[0])),
             (Function::IsNull, _) => write!(f, "{} IS NULL", operand(&args[0])),

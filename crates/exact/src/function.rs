@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Error, Mapping, Members, Result};
+use crate::{Code, Dates, Error, Mapping, Members, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Function {
@@ -153,6 +153,8 @@ pub enum Function {
     Draw,
     /// Whether computing the argument raises an error. It raises none itself.
     Fails,
+    /// A strict function that depends on a session's settings, as it is computed under these. [`Dates`] makes it.
+    Local(Dates, Box<Function>),
 }
 
 /// The functions that SQL calls by name. The first name of each is the one that we print.
@@ -291,6 +293,7 @@ impl Function {
             Function::Unpadded => "unpadded",
             Function::Varchar { .. } => "varchar",
             Function::OnlyRow => "only_row",
+            Function::Local(_, function) => function.name(),
             Function::Root => "root",
             Function::RegexGroup => "substring",
             _ => "CAST",
@@ -300,7 +303,7 @@ impl Function {
     /// Whether it needs brackets to be an operand.
     pub(crate) fn is_infix(&self) -> bool {
         self.operator().is_some()
-            || matches!(self, Function::Not | Function::Negate | Function::IsNull | Function::In(_))
+            || matches!(self, Function::Not | Function::Negate | Function::IsNull | Function::In(_) | Function::Local(..))
     }
 
     /// Whether it is one of the six comparisons.

@@ -7,30 +7,28 @@ use serde::{Deserialize, Serialize};
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, MONTH_NAMES, SECOND};
 use crate::numeric::not_finite;
 use crate::zone::{Zone, abbreviations};
-use crate::{Code, Error, Result, Type, Value};
+use crate::{Code, Dates, Error, Result, Type, Value};
 
 const SET_DATESTYLE: &str =
     "Say which comes first: SET DateStyle = 'ISO, DMY' for the day, or 'ISO, MDY' for the month.";
 
 /// How a date such as 01/04/2026 is read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DateOrder {
-    /// That of [`Value::parse`], and so of all stored SQL.
+    /// That of [`Value::parse`].
+    #[default]
     MonthFirst,
     DayFirst,
     /// Nobody has said. A date that could have its day first is refused.
     Undeclared,
+    /// The session has the day first, and the text may have been written for another. It is refused if that makes a difference.
+    Unambiguous,
 }
 
 impl DateOrder {
     /// As [`Value::parse`], in this order.
     pub fn read(self, text: &str, ty: Type) -> Result<Value> {
-        governor::checkpoint();
-        match ty {
-            Type::Date => Ok(Value::Date(parse(text, ty, self)? as i32)),
-            Type::Timestamp | Type::Timestamptz | Type::Time => parse(text, ty, self).map(Value::Timestamp),
-            _ => Value::parse(text, ty),
-        }
+        Dates::from(self).read(text, ty)
     }
 
     /// Whether the text starts with a date that has another meaning if the day comes first.
@@ -47,7 +45,7 @@ impl DateOrder {
 }
 
 /// Days since 1970 for a date, and microseconds for a timestamp. For a time, microseconds since midnight.
-pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
+pub(crate) fn parse(text: &str, ty: Type, Dates { order, zone: local }: Dates) -> Result<i64> {
     let lower = crate::value::trim(text).to_ascii_lowercase();
     match lower.as_str() {
         "epoch" => return Ok(0),
@@ -91,8 +89,8 @@ pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
         return Err(if DateOrder::matters_to(text) { error.with_hint(SET_DATESTYLE) } else { error });
     };
     let place = place.map(|word| abbreviations::place(word, date.year).unwrap_or(word));
-    let (zone, offset) = (place.map(Zone::named).transpose()?, offset.unwrap_or(0));
-    if offset.abs() >= 16 * HOUR {
+    let zone = place.map(Zone::named).transpose()?;
+    if offset.is_some_and(|offset| offset.abs() >= 16 * HOUR) {
         return Err(Error::new(Code::new(b"22009"), format!("time zone displacement out of range: \"{text}\"")));
     }
     let clock = calendar::midnight(date.days()) + i128::from(time);
@@ -101,7 +99,8 @@ pub(crate) fn parse(text: &str, ty: Type, order: DateOrder) -> Result<i64> {
         (Type::Time, _) => Ok(time),
         (Type::Timestamp, _) => calendar::timestamp(clock),
         (_, Some(zone)) => zone.instant_of(calendar::timestamp(clock)?),
-        (_, None) => calendar::timestamp(clock - i128::from(offset)),
+        (_, None) if let Some(offset) = offset => calendar::timestamp(clock - i128::from(offset)),
+        (_, None) => local.instant_of(calendar::timestamp(clock)?),
     }
 }
 

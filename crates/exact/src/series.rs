@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Column, Error, Expr, Function, Interval, Result, Type, Value, Vector, scalar};
+use crate::{Code, Column, Error, Expr, Function, Interval, Result, TimeZone, Type, Value, Vector, scalar};
 
 /// The values from `start` to `stop`. Each is the one before plus `step`, so a month after the 28th is the 28th, even if
 /// the series began on the 31st. There are none if any of the three is NULL.
@@ -12,6 +12,9 @@ pub struct Series {
     pub start: Expr,
     pub stop: Expr,
     pub step: Expr,
+    /// On whose calendar a `timestamptz` takes its steps.
+    #[serde(default, skip_serializing_if = "TimeZone::is_utc")]
+    pub zone: TimeZone,
 }
 
 /// The series of several rows, part of the way through.
@@ -19,18 +22,28 @@ pub struct SeriesCursor {
     starts: Vector,
     stops: Vector,
     steps: Vector,
+    add: Function,
     row: usize,
     /// The row's next value, once its series has begun.
     next: Option<Value>,
 }
 
 impl Series {
+    /// One that no time zone bears on.
+    pub fn new(start: Expr, stop: Expr, step: Expr) -> Series {
+        Series { start, stop, step, zone: TimeZone::UTC }
+    }
+
     /// Begins the series of these rows, whose columns `input` gives.
     pub fn begin(&self, rows: usize, input: &dyn Fn(Column) -> Vector) -> Result<SeriesCursor> {
         Ok(SeriesCursor {
             starts: self.start.evaluate(rows, input)?,
             stops: self.stop.evaluate(rows, input)?,
             steps: self.step.evaluate(rows, input)?,
+            add: match self.zone.is_utc() {
+                true => Function::Add,
+                false => Function::Local(self.zone.into(), Box::new(Function::Add)),
+            },
             row: 0,
             next: None,
         })
@@ -72,7 +85,7 @@ impl SeriesCursor {
             }
             let next = match (&value, &step) {
                 (Value::Int(value), Value::Int(step)) => value.checked_add(*step).map(Value::Int),
-                _ => Some(scalar::apply(&Function::Add, &[value.clone(), step.clone()], &[ty, self.steps.ty], ty)?),
+                _ => Some(scalar::apply(&self.add, &[value.clone(), step.clone()], &[ty, self.steps.ty], ty)?),
             };
             values.push(value);
             let Some(next) = next else { break };

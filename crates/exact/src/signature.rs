@@ -10,7 +10,7 @@ use crate::scalar::{float, regex, to_char};
 use crate::simplify::is_never_folded;
 use crate::value::no_cast;
 use crate::zone::Zone;
-use crate::{Code, Coercion, Error, Expr, Function, Numeric, Result, Type, Value};
+use crate::{Code, Coercion, Dates, Error, Expr, Function, Numeric, Result, Type, Value};
 
 impl Function {
     /// For a function with one signature: its parameters, how many are required, and its result.
@@ -119,9 +119,9 @@ impl Expr {
     }
 
     /// The cast that storing into `column` makes, or error 42804.
-    pub fn assign(self, ty: Type, column: &str) -> Result<Expr> {
+    pub fn assign(self, ty: Type, column: &str, dates: Dates) -> Result<Expr> {
         if self.ty().coercion(ty).is_some_and(|coercion| coercion <= Coercion::Assignment) {
-            return self.cast(ty);
+            return dates.cast(self, ty);
         }
         let (to, from) = (ty.name(), self.ty().name());
         Err(Error::new(
@@ -132,20 +132,27 @@ impl Expr {
     }
 
     /// Types a call by PostgreSQL's rules, casting the arguments as it would. Casts are made by [`Expr::cast`].
-    pub fn call(mut function: Function, args: Vec<Expr>) -> Result<Expr> {
-        if function == Function::Substring && args.iter().map(Expr::ty).eq([Type::Text; 2]) {
-            function = Function::RegexGroup;
+    pub fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
+        if let Function::Local(dates, function) = function {
+            return dates.call(*function, args);
         }
-        let (wanted, ty) = match resolve(&function, &args) {
-            Err(error) if error.code == Code::UNKNOWN_FUNCTION => resolve_converted(&function, &args).ok_or(error)?,
-            resolved => resolved?,
-        };
-        if let Some(Err(refusal @ Error { code: Code::UNSUPPORTED, .. })) = read_pattern(&function, &args) {
-            return Err(refusal);
-        }
-        let args = args.into_iter().zip(wanted).map(|(arg, ty)| arg.cast(ty)).collect::<Result<_>>()?;
-        Ok(Expr::Call { function, args, ty })
+        Dates::default().call(function, args)
     }
+}
+
+/// The function that is meant, the types to cast its arguments to, and the result's.
+pub(crate) fn checked(mut function: Function, args: &[Expr]) -> Result<(Function, Vec<Type>, Type)> {
+    if function == Function::Substring && args.iter().map(Expr::ty).eq([Type::Text; 2]) {
+        function = Function::RegexGroup;
+    }
+    let (wanted, ty) = match resolve(&function, args) {
+        Err(error) if error.code == Code::UNKNOWN_FUNCTION => resolve_converted(&function, args).ok_or(error)?,
+        resolved => resolved?,
+    };
+    if let Some(Err(refusal @ Error { code: Code::UNSUPPORTED, .. })) = read_pattern(&function, args) {
+        return Err(refusal);
+    }
+    Ok((function, wanted, ty))
 }
 
 impl From<Numeric> for Expr {

@@ -1,7 +1,7 @@
 //! Constant folding, in the order of PostgreSQL's `eval_const_expressions`, since that decides which errors are seen.
 //!
-//! PostgreSQL's planner leaves a call that is *stable*, which may depend on a setting, and all that is around it. Our
-//! time zone is fixed, so we fold most of those too. Only if that fails are they left, to fail once there is a row.
+//! PostgreSQL's planner leaves a call that is *stable*, which may depend on a setting, and all that is around it. A
+//! call has its settings written into it, so we fold most of those too. Only if that fails are they left, to fail once there is a row.
 
 use crate::{Expr, Function, Result, Type, Value};
 
@@ -44,6 +44,7 @@ impl Expr {
         let has_zone = |arg: &Expr| arg.ty() == Type::Timestamptz;
         match function {
             Cast => args[0].ty() == *ty || args[0].ty().has_stable_cast_to(*ty),
+            Local(..) => true,
             Add | Subtract => *ty == Type::Timestamptz,
             DateTrunc | Extract | DatePart => args.iter().any(has_zone),
             _ if function.is_comparison() || matches!(function, Same | NullIf) => {

@@ -29,7 +29,7 @@ pub enum Type {
     Text,
     Date,
     Timestamp,
-    /// Always in UTC.
+    /// An instant. It is read and shown in UTC, unless [`crate::Dates`] say otherwise.
     Timestamptz,
     Interval,
     Float4,

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use exact::{Code, Error, Expr, Result, Type, Value};
+use exact::{Code, Dates, Error, Expr, Result, Type, Value};
 use sqlparser::ast;
 
 use crate::table::repeated_column;
 use crate::{
-    Binder, CreateTable, Dates, Declared, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind,
+    Binder, CreateTable, Declared, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind,
 };
 
 /// `CREATE TABLE name [(column, …)] AS [WHAT IF (…)] SELECT …`
@@ -107,7 +107,7 @@ impl TableColumn {
     }
 
     /// Takes over the default of the column whose place it takes.
-    pub fn inherit_default(&mut self, old: &TableColumn) -> Result<()> {
+    pub fn inherit_default(&mut self, old: &TableColumn, dates: Dates) -> Result<()> {
         if old.default.is_null() {
             return Ok(());
         }
@@ -118,7 +118,7 @@ impl TableColumn {
         };
         let table = Table { name: String::new(), columns: vec![TableColumn::new(old.name.clone(), ty)] };
         let column = Written::column(&Name { text: old.name.clone(), position: 1 });
-        self.default = column.assigned_to(self, &table, Dates::MonthFirst)?.evaluate_row(&|_| value.clone())?;
+        self.default = column.assigned_to(self, &table, dates)?.evaluate_row(&|_| value.clone())?;
         self.unrounded_default.clone_from(&old.unrounded_default);
         self.uncast_default = ((ty.is_moment() && ty != self.ty) || self.has_cut(value)).then(|| (value.clone(), ty));
         Ok(())

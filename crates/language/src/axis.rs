@@ -6,8 +6,9 @@
 
 use std::sync::Arc;
 
-use exact::{Code, Error, Numeric, Result, Type, Value, ZoneRules};
+use exact::{Code, Dates, Error, Numeric, Result, Type, Value, ZoneRules};
 use itertools::Itertools;
+use sqlparser::ast;
 
 use crate::{Name, Select};
 
@@ -20,10 +21,13 @@ pub struct Axis {
     pub zones: ZoneRules,
 }
 
+/// Values, each with its own type unless it is a quoted literal or NULL.
+type Listed = Vec<(Value, Option<Type>)>;
+
 #[derive(Clone, Debug)]
 pub(crate) enum Extent {
-    /// The values, each with its own type unless it is a quoted literal or NULL, and the type that they all fit.
-    List(Vec<(Value, Option<Type>)>, Type),
+    /// The members are as the default settings have them, and all fit the type.
+    List { written: Arc<[ast::Expr]>, members: Listed, ty: Type },
     /// Whole numbers if all three are written as integers.
     Range { from: Numeric, to: Numeric, step: Option<Numeric>, is_whole: bool },
     /// The query's column at this place. The axes of its other columns are the neighbours of this one.
@@ -104,17 +108,12 @@ impl Axis {
     /// Those of a list or a range.
     ///
     /// A range without a `STEP` goes in units of `column_scale` places, or else of the last place that it is written with.
-    pub fn ticks(&self, column_scale: Option<u16>) -> Result<Ticks> {
+    pub fn ticks(&self, column_scale: Option<u16>, dates: Dates) -> Result<Ticks> {
         let name = self.name.text.clone();
         let (from, to, step, is_whole) = match &self.extent {
-            Extent::List(values, ty) => {
-                return Ok(Ticks {
-                    name,
-                    ty: *ty,
-                    count: values.len() as u64,
-                    is_tied: false,
-                    values: Spacing::Listed(values.clone()),
-                });
+            Extent::List { written, members, ty } => {
+                let (values, ty) = if dates.is_default() { (members.clone(), *ty) } else { listed(&self.name, written, dates)? };
+                return Ok(Ticks { name, ty, count: values.len() as u64, is_tied: false, values: Spacing::Listed(values) });
             }
             Extent::Column(..) => return Err(Error::internal("only its query knows an axis's values")),
             Extent::Range { from, to, step, is_whole } => (from, to, step, *is_whole),
@@ -184,4 +183,29 @@ impl Ticks {
         let has_integer = matches!(&self.values, Spacing::Listed(values) if values.iter().any(|(_, ty)| ty.is_some_and(Type::is_integer)));
         has_integer && !self.ty.is_integer()
     }
+}
+
+/// The values of a list, and the type that they all fit.
+pub(crate) fn listed(name: &Name, written: &[ast::Expr], dates: Dates) -> Result<(Listed, Type)> {
+    let members = written.iter().map(|it| crate::bind::free_constant(it, dates)).collect::<Result<Listed>>()?;
+    let differ = || Error::new(Code::TYPE_MISMATCH, format!("the values of ${} differ in type", name.text)).at(name.position);
+    type_of_list(&members).ok_or_else(differ).map(|ty| (members, ty))
+}
+
+/// The type in which all of an input's values can be shown.
+fn type_of_list(members: &[(Value, Option<Type>)]) -> Option<Type> {
+    let mut types = members.iter().filter_map(|(_, ty)| *ty);
+    let first = types.next().unwrap_or(Type::Text);
+    let ty = types.try_fold(first, Type::common)?;
+    let has_a_time = |member: &(Value, Option<Type>)| {
+        let (Value::Text(text), None) = member else { return false };
+        let shown = Value::parse(text, Type::Timestamp).ok().and_then(|it| it.to_text(Type::Timestamp));
+        shown.is_some_and(|shown| shown.contains(':') && !shown.trim_end_matches(" BC").ends_with(" 00:00:00"))
+    };
+    if ty == Type::Date && members.iter().any(has_a_time) {
+        return Some(Type::Timestamp);
+    }
+    // A quoted number keeps the places that it is written with.
+    let has_quoted = members.iter().any(|(value, ty)| ty.is_none() && !value.is_null());
+    Some(if has_quoted && ty.is_number() { Type::Numeric } else { ty })
 }

@@ -22,6 +22,7 @@ mod relaxable;
 mod rights;
 mod scenario;
 mod statement;
+mod stored_literal;
 mod syntax;
 mod table;
 mod what_if;
@@ -33,7 +34,7 @@ pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::types::declared as declared_type;
 pub use bind::{
-    Argument, Binder, Dates, Declared, Mark, Relations, Shown, Traceable, array_member, array_members,
+    Argument, Binder, Declared, Mark, Relations, Shown, Traceable, array_member, array_members,
     column_name_of_type, fallback_column_name, own_column_name, refuses_a_misreading,
 };
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
@@ -41,7 +42,7 @@ pub use external::{CreateExternalTable, StoredAs};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{
-    HasColumn, check_constants_are_unambiguous, columns_written, identifiers, long_names, notice_of_truncation, parse,
+    HasColumn, columns_written, identifiers, long_names, notice_of_truncation, parse,
     truncated, with_names_truncated,
 };
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient, feeding_nothing};
@@ -53,6 +54,7 @@ pub use statement::{
     CreateTable, CreateView, CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind,
     Layout, Reload, Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
+pub use stored_literal::with_literals_as_stored;
 pub use syntax::{
     Condition, Insert, Name, Select, Step, StepId, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote,
     quote_relation, quote_with_schema,

@@ -35,7 +35,7 @@ pub(crate) fn with_folder_values(
                 "the folder {name}=NULL gives the text 'NULL', though its writer may have meant no value"
             ));
         }
-        column.default = folder_value(&name, text, column.ty, target.rules.date_order)?;
+        column.default = folder_value(&name, text, column.ty, target.rules.dates())?;
         if target.rules.keeps_values {
             lake::kept::check_folder(&name, text, column.ty, target.rules.date_order)?;
         }

@@ -57,6 +57,7 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
     }
     let rules = Rules {
         date_order: call.settings.date_order(),
+        zone: call.dates.zone,
         has_column_list: !copy.columns.is_empty(),
         skips_bad_rows: options.skips_bad_rows,
         fills_missing: options.fills_missing,

@@ -28,6 +28,8 @@ pub(crate) struct Target {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Rules {
     pub date_order: DateOrder,
+    /// That of a `timestamptz` which names none.
+    pub zone: exact::TimeZone,
     pub has_column_list: bool,
     pub skips_bad_rows: bool,
     pub fills_missing: bool,
@@ -38,11 +40,16 @@ pub(crate) struct Rules {
 impl Rules {
     pub const STRICT: Rules = Rules {
         date_order: DateOrder::Undeclared,
+        zone: exact::TimeZone::UTC,
         has_column_list: false,
         skips_bad_rows: false,
         fills_missing: false,
         keeps_values: false,
     };
+
+    pub fn dates(&self) -> exact::Dates {
+        exact::Dates { order: self.date_order, zone: self.zone }
+    }
 }
 
 /// What is wrong with a row.
@@ -130,7 +137,7 @@ impl Target {
             let values = |given: usize, rows: Range<usize>| {
                 let array = foreign.column(places[given]).slice(rows.start, rows.len());
                 let (ty, order) = (self.table.columns[self.positions[given]].ty, self.rules.date_order);
-                let read = Vector::from_foreign_in(&array, ty, order)?;
+                let read = Vector::from_foreign_in(&array, ty, self.rules.dates())?;
                 if self.rules.keeps_values {
                     lake::kept::check_foreign(&array, &read, order)?;
                 }

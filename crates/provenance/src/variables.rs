@@ -140,7 +140,7 @@ fn visit_scans(plan: &mut Plan, ignores_repeats: bool, visit: &mut impl FnMut(&m
 /// Each row as often as its `count` says.
 fn repeated(rows: Plan, count: Column, fresh: &mut Fresh) -> Plan {
     let one = Expr::Literal(Value::Int(1), Type::Int8);
-    let series = Series { start: one.clone(), stop: count.into(), step: one };
+    let series = Series::new(one.clone(), count.into(), one);
     Plan::Series { input: Box::new(rows), column: fresh.column(Type::Int8), series }
 }
 

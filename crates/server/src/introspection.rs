@@ -70,7 +70,7 @@ impl Inquiry<'_> {
             {
                 return Err(Error::unsupported("an array in a binary COPY").with_hint("Cast it to text."));
             }
-            Command::CopyTo(copy) => Outcome::CopyOut(session::copy_out(rows, &copy.options)?),
+            Command::CopyTo(copy) => Outcome::CopyOut(session::copy_out(rows, &copy.options, session.dates())?),
             _ => Outcome::Rows(rows),
         };
         Ok((outcome, column_types))

@@ -4,9 +4,9 @@
 //! once for all of them, and every `USING` reads the row as it was before the statement.
 
 use algebra::Distribution;
-use exact::{Code, Column, Error, Expr, Function, Result};
+use exact::{Code, Dates, Column, Error, Expr, Function, Result};
 use language::{
-    AlterTable, Alteration, AsStored, Dates, DropNames, Name, Statement, Table, TableColumn, Written, quote_with_schema,
+    AlterTable, Alteration, AsStored, DropNames, Name, Statement, Table, TableColumn, Written, quote_with_schema,
 };
 use load::Loader;
 use statement::Call;
@@ -161,7 +161,7 @@ impl Shape<'_> {
             ));
         }
         let mut new = TableColumn { not_null: before.not_null, ..to.clone() };
-        new.inherit_default(before)?;
+        new.inherit_default(before, dates)?;
         self.values[position] = using.unwrap_or(&Written::column(column)).assigned_to(&new, old, dates)?;
         self.table.columns[position] = new;
         self.retyped.push(old_position);

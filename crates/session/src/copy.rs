@@ -43,7 +43,7 @@ pub(crate) async fn to_file(
     } else if options.format == Format::Binary {
         return Err(Error::unsupported("the binary format to a file").with_hint("Use Parquet, or psql's \\copy."));
     } else {
-        let text = query::copy_out(rows, options)?;
+        let text = query::copy_out(rows, options, call.dates)?;
         let lines = stream::iter(text.header.map(Ok)).chain(text.lines);
         lines.try_ready_chunks(LINES_A_WRITE).map_ok(|lines| lines.concat().into()).map_err(|failure| failure.1).boxed()
     };

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use capture::grain::Grain;
 use capture::{ask, build, explore, scenarios, why_not};
-use exact::{Code, Error, Result};
+use exact::{Code, Dates, Error, Result};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use language::{Binder, Command, Coordinate, CopyTo, Dates, Field, Recipient, Statement, WhatIf};
+use language::{Binder, Command, Coordinate, CopyTo, Field, Recipient, Statement, WhatIf};
 use load::{Copying, Loader, backup};
 use statement::{Call, ResultShape, Rows, Scope};
 use tables::Kind;
@@ -38,7 +38,7 @@ pub(crate) fn describe_at<'a>(
 ) -> BoxFuture<'a, Result<(Description, ResultShape)>> {
     let describing = async move {
         let (resolved, names) = resolver.resolve(statement, depth).await?;
-        let dates = date_style::dates(resolver, statement, (&resolved, &names), depth).await?;
+        let dates = date_style::dates(resolver.dates, &resolved, &names, depth);
         describe_resolved(Resolver { dates, ..resolver }, resolved.statement(), names, point, depth)
             .await
             .map_err(|error| resolved.blame(error))
@@ -60,17 +60,7 @@ pub(crate) async fn describe_resolved(
             names.scope = scope;
         }
     }
-    // Which questions are the session's own is not known yet.
-    let unchecked = Resolver { dates: Dates::MonthFirst, ..resolver };
-    let of_questions = if resolver.excuses_stored_sql { unchecked } else { resolver };
-    questions::describe(of_questions, statement, &mut names, point, depth).boxed().await?;
-    if resolver.dates == Dates::Unambiguous {
-        let checked = date_style::check_all_parts(resolver, statement, &mut names, point, depth).boxed().await;
-        // Only an excuse needs proof. Otherwise the statement is run under a binder that refuses.
-        checked.or_else(
-            |error| if resolver.excuses_stored_sql || Dates::is_refusal(&error) { Err(error) } else { Ok(()) },
-        )?;
-    }
+    questions::describe(resolver, statement, &mut names, point, depth).boxed().await?;
     let Names { scope, mentioned, what_if, .. } = names;
     let mut binder = resolver.binder(&scope, point);
     let (fields, shape) = match &statement.command {
@@ -114,7 +104,7 @@ pub(crate) async fn describe_resolved(
     Ok((description, shape))
 }
 
-/// Fails if a statement of a scenario that is to be named has a wrong column or type. It may read what is yet to be
+/// Fails if a statement of a scenario that is to be named has a wrong column, type or date. It may read what is yet to be
 /// made, and the inputs of a sweep.
 async fn check_statements(resolver: Resolver<'_>, what_if: &WhatIf) -> Result<()> {
     const HEAD: &str = "WHAT IF (";
@@ -123,7 +113,7 @@ async fn check_statements(resolver: Resolver<'_>, what_if: &WhatIf) -> Result<()
     for step in what_if.steps().iter().filter(|step| step.table().is_some()) {
         let alone = Statement::parse(&format!("{HEAD}{}\n) SELECT 1", step.text))?;
         if let Err(error) = describe(Resolver { scenario: None, ..resolver }, &alone, 0).await
-            && FAULTS.contains(&error.code)
+            && (FAULTS.contains(&error.code) || Dates::is_refusal(&error))
         {
             let within = error.position.map_or(0, |position| position.saturating_sub(HEAD.len() as u32 + 1));
             return Err(Error { position: Some(step.position + within), ..error });
@@ -140,7 +130,7 @@ pub(crate) async fn grain(resolver: Resolver<'_>, statement: &Statement) -> Resu
     Grain::of(resolver.binder(&names.scope, &[]).query(select)?.plan, &names.scope).map(Some)
 }
 
-pub(crate) fn fields(
+fn fields(
     binder: &mut Binder,
     scope: &Scope,
     what_if: &WhatIf,
@@ -213,7 +203,6 @@ pub(crate) fn run_inside<'a>(
             authority: &*call.authority,
             arguments: &call.arguments,
             dates: if depth == 0 { call.settings.dates() } else { call.dates },
-            excuses_stored_sql: false,
             search_path: &search_path,
             user_schema: call.settings.user_schema(&call.user.name),
             scenario: selected,
@@ -226,7 +215,7 @@ pub(crate) fn run_inside<'a>(
             access::check_read_only(command)?;
         }
         let guard = access::clear(call, command, &names).await.map_err(|error| resolved.blame(error))?;
-        let dates = date_style::dates(resolver, statement, (&resolved, &names), depth).await?;
+        let dates = date_style::dates(resolver.dates, &resolved, &names, depth);
         let resolver = Resolver { dates, ..resolver };
         let with_dates = (dates != call.dates).then(|| Box::new(Call { dates, ..call.clone() }));
         let call = with_dates.as_deref().unwrap_or(call);
@@ -436,7 +425,7 @@ async fn carry_out(
             crate::copy::to_file(call, loader, rows, path, options, *overwrites).boxed().await
         }
         Command::CopyTo(CopyTo { select, options, .. }) => {
-            query::copy_out(query::rows(call, scope, what_if, select, recipient, None).await?, options)
+            query::copy_out(query::rows(call, scope, what_if, select, recipient, None).await?, options, call.dates)
                 .map(Outcome::CopyOut)
         }
         Command::Select { explain, select, .. } => {

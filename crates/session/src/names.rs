@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use capture::{ask, scenarios};
 use cluster::Cluster;
-use exact::Result;
+use exact::{Dates, Result};
 use language::{
-    Answer, Argument, Binder, Command, Coordinate, Dates, Name, Qualifier, Statement, Step, WhatIf, truncated,
+    Answer, Argument, Binder, Command, Coordinate, Name, Qualifier, Statement, Step, WhatIf, truncated,
 };
 use statement::{Authority, Scope, User};
 use tables::{Entry, Kind, Transaction};
@@ -29,8 +29,6 @@ pub(crate) struct Resolver<'a> {
     pub authority: &'a dyn Authority,
     pub arguments: &'a [Argument],
     pub dates: Dates,
-    /// Whether only the session's own dates have to be unambiguous: see [`crate::date_style`].
-    pub excuses_stored_sql: bool,
     pub search_path: &'a [String],
     /// The schema that `"$user"` has put into the search path.
     pub user_schema: Option<&'a str>,
@@ -46,9 +44,6 @@ impl<'a> Resolver<'a> {
     pub fn binder(&self, scope: &'a Scope, point: &[Coordinate]) -> Binder<'a> {
         let mut binder = Binder::new(scope, self.arguments).at_time(self.transaction.began_at).with_dates(self.dates);
         binder.move_to(point.to_vec());
-        if self.excuses_stored_sql {
-            binder.only_describe();
-        }
         binder
     }
 }
@@ -197,7 +192,7 @@ impl<'a> Lookup<'a> {
 
     /// Looks up what the statement's own scenario brings, and gives it with named scenarios written out.
     async fn add_scenario(&mut self, mentioned: &BTreeSet<String>, what_if: WhatIf) -> Result<WhatIf> {
-        let what_if = scenarios::written_out(self.transaction, what_if, &mut self.written_out).await?;
+        let what_if = scenarios::written_out(self.transaction, what_if, &mut self.written_out, self.resolver.dates).await?;
         let further = self.scenario_names(mentioned, &what_if).await?;
         self.add(further).await.map(|()| what_if)
     }
@@ -235,7 +230,7 @@ impl<'a> Lookup<'a> {
             }
             if let Some(question) = lookup.inner.get(&name).filter(|_| Answer::is_question(&name)) {
                 let what_if = question.command.what_if().cloned().flatten().unwrap_or_default();
-                let what_if = scenarios::written_out(self.transaction, what_if, &mut vec![]).await?;
+                let what_if = scenarios::written_out(self.transaction, what_if, &mut vec![], self.resolver.dates).await?;
                 pending.extend(what_if.names_read(question.relations()));
             }
         }
@@ -282,8 +277,7 @@ impl<'a> Lookup<'a> {
 
     /// A question with its views written out. That has to come before it is put under a scenario, which its text lacks.
     async fn over_tables(&mut self, question: &Statement) -> Result<Statement> {
-        let marked = Box::pin(crate::date_style::with_views_marked(self.resolver, &question.text)).await?;
-        let rewritten = self.transaction.write_out_views(marked.as_ref().map_or(&question.text, |it| &it.text)).await?;
+        let rewritten = self.transaction.write_out_views(&question.text, self.resolver.dates).await?;
         if !rewritten.is_changed() {
             return Ok(question.clone());
         }
@@ -317,7 +311,7 @@ impl<'a> Lookup<'a> {
             None => self.scope.get(Kind::Capture, capture).map(|found| &found.entry.table),
         };
         let table = table.map_err(without_position)?.clone();
-        *what_if = scenarios::written_out(self.transaction, what_if.clone(), &mut self.written_out)
+        *what_if = scenarios::written_out(self.transaction, what_if.clone(), &mut self.written_out, self.resolver.dates)
             .await
             .map_err(without_position)?;
         let further = self.scenario_names(&BTreeSet::from([capture.text.clone()]), what_if).await?;

@@ -4,7 +4,7 @@ use algebra::Plan;
 use bytes::Bytes;
 use capture::ask;
 use dataflow::{Batches, Executor, Flow, statistics};
-use exact::{Error, Result};
+use exact::{Dates, Error, Result};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use language::{CopyOptions, Explain, Recipient, Select, WhatIf};
 use load::Dialect;
@@ -63,7 +63,7 @@ pub(crate) async fn run(call: &Call, scope: &Scope, plan: Plan) -> Result<Batche
 }
 
 /// The rows as `COPY … TO STDOUT` sends them.
-pub fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {
+pub fn copy_out(rows: Rows, options: &CopyOptions, dates: Dates) -> Result<CopyOut> {
     let columns = rows.fields.len();
     if options.format == language::Format::Binary {
         let lines =
@@ -78,7 +78,11 @@ pub fn copy_out(rows: Rows, options: &CopyOptions) -> Result<CopyOut> {
         }
         line.into()
     });
-    let lines = rows.batches.map_ok(move |batch| stream::iter(lines(&batch, &dialect)).map(Ok));
+    let shown = rows.batches.map(move |batch| {
+        let Batch { rows, columns } = batch?;
+        Ok(Batch { rows, columns: columns.into_iter().map(|column| dates.shown(column)).collect::<Result<_>>()? })
+    });
+    let lines = shown.map_ok(move |batch| stream::iter(lines(&batch, &dialect)).map(Ok));
     Ok(CopyOut { columns, is_binary: false, header, lines: lines.try_flatten().boxed() })
 }
 

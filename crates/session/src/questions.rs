@@ -98,9 +98,7 @@ impl Question {
 
     async fn ask(&self, call: &Call, loader: &Loader, place: &Place, depth: usize) -> Result<Answered> {
         let dataflow = Dataflow { is_part_of_attempt: true, ..call.dataflow.clone() };
-        let is_stored = place.step.as_ref().is_some_and(|step| step.is_from_named_scenario());
-        let dates = if is_stored { call.dates.in_stored_text() } else { call.dates };
-        let part = Call { dataflow, dates, point: point_in(place.step.as_deref(), &call.point).into(), ..call.clone() };
+        let part = Call { dataflow, point: point_in(place.step.as_deref(), &call.point).into(), ..call.clone() };
         let statement = self.under(&place.earlier, &call.point);
         let holding = || {
             async { hold(&part, &self.name, run_inside(&part, loader, &statement, None, deeper(depth)?).await?).await }

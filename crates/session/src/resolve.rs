@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use exact::{Code, Error, Result};
+use exact::{Code, Dates, Error, Result};
 use language::{Command, CreateScenario, CreateView, Mention, Qualifier, Rewritten, Statement, is_temporary};
 use tables::{RoleRef, SearchPath, Transaction};
 
@@ -67,8 +67,8 @@ impl Resolved<'_> {
         Ok(())
     }
 
-    async fn write_out_views(&mut self, transaction: &Transaction) -> Result<()> {
-        let rewritten = transaction.write_out_views(&self.qualified.text).await.map_err(without_position)?;
+    async fn write_out_views(&mut self, transaction: &Transaction, dates: Dates) -> Result<()> {
+        let rewritten = transaction.write_out_views(&self.qualified.text, dates).await.map_err(without_position)?;
         self.over_tables = Some(Statement::parse(&rewritten.text).map_err(without_position)?);
         self.steps.push(rewritten);
         Ok(())
@@ -181,13 +181,10 @@ impl Resolver<'_> {
             resolved.qualify(&|mention| qualify(mention, Use::of(&statement.command, self.scenario.is_some())))?;
         }
         refuse_temporary_in_lasting(&resolved.qualified)?;
-        if depth == 0
-            && self.excuses_stored_sql
-            && let Some(marked) =
-                Box::pin(crate::date_style::with_views_marked(*self, &resolved.qualified.text)).await?
-        {
-            resolved.qualified = Cow::Owned(Statement::parse(&marked.text).map_err(without_position)?);
-            resolved.steps.push(marked);
+        if !self.dates.is_default() && matches!(statement.command, Command::CreateTable(_) | Command::AlterTable(_)) {
+            resolved.steps.push(Rewritten::new(&resolved.qualified.text, vec![]));
+            let again = resolved.qualified.with_defaults_under(self.dates.unambiguous());
+            resolved.qualified = Cow::Owned(again.map_err(|error| resolved.blame(error))?);
         }
         let mut names =
             Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
@@ -202,7 +199,7 @@ impl Resolver<'_> {
             resolved.kept_text = Some(text.map_err(without_position)?.text);
         }
         if !names.scope.to_write_out.is_empty() && depth == 0 {
-            resolved.write_out_views(self.transaction).await?;
+            resolved.write_out_views(self.transaction, self.dates).await?;
             let (before_views, reads_its_target) = (Box::new(names.scope), names.reads_its_target);
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
             (names.before_views, names.reads_its_target) = (Some(before_views), reads_its_target);

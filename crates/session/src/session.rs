@@ -306,12 +306,9 @@ impl Session {
         self.state.configure(name, value)
     }
 
-    /// How a parameter such as 01/04/2026 is read.
-    pub fn date_order(&self) -> exact::DateOrder {
-        match self.state.settings().date_order() {
-            exact::DateOrder::Undeclared => exact::DateOrder::MonthFirst,
-            declared => declared,
-        }
+    /// How its parameters are read, and its results shown.
+    pub fn dates(&self) -> exact::Dates {
+        self.state.settings().dates()
     }
 
     /// How long the client may now be silent before its connection is ended.
@@ -350,7 +347,6 @@ impl Session {
             authority: &*self.authority,
             arguments,
             dates: settings.dates(),
-            excuses_stored_sql: false,
             key_rule: Default::default(),
             captured_by: None,
             search_path: &self.search_path(),
@@ -611,7 +607,6 @@ impl Session {
             authority: &*self.authority,
             arguments: &[],
             dates: settings.dates(),
-            excuses_stored_sql: false,
             key_rule: Default::default(),
             captured_by: None,
             search_path: &["public".to_owned()],
@@ -646,7 +641,7 @@ impl Session {
     fn call(&self, settings: Arc<Settings>, arguments: &[Argument], notices: &Notices) -> Call {
         tables::heed_time_zones(&self.dataflow.cluster);
         Call {
-            dates: language::Dates::default(),
+            dates: settings.dates(),
             editions: Arc::default(),
             zones_of_values: self.zones_of_arguments.clone(),
             captures_around: Arc::default(),

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cluster::Cluster;
-use exact::{Error, Result, Type, Value};
+use exact::{Dates, Error, Result, Type, Value};
 use futures::FutureExt;
-use language::{Answer, Command, Coordinate, Dates, Reading, Statement, WhatIf};
+use language::{Answer, Command, Coordinate, Reading, Statement, WhatIf};
 use statement::{KeyRule, Role, User};
 use tables::{ADMINISTRATOR, Calls, Describe, Described, Entry, Kind, Transaction};
 
@@ -40,8 +40,7 @@ pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
                 user: &user,
                 authority: &user,
                 arguments: &[],
-                dates: Dates::MonthFirst,
-                excuses_stored_sql: false,
+                dates: Dates::default(),
                 search_path: &[],
                 user_schema: None,
                 scenario: None,
@@ -93,7 +92,7 @@ impl Guesses {
                 scenario: None,
                 arguments: &[],
                 search_path,
-                dates: Dates::MonthFirst,
+                dates: Dates::default(),
                 ..resolver
             };
             for point in points_for(item) {
@@ -154,7 +153,7 @@ async fn moved_inside(then: Resolver<'_>, item: &str) -> Result<bool> {
 }
 
 /// It may read the inputs of a sweep around it, whose types are not known. These give each in turn another type, and then all.
-pub(crate) fn points_for(item: &str) -> Vec<Vec<Coordinate>> {
+fn points_for(item: &str) -> Vec<Vec<Coordinate>> {
     let is_name = |it: char| it.is_alphanumeric() || it == '_';
     let words = item.split('$').skip(1).filter_map(|rest| rest.split(|it| !is_name(it)).next());
     let inputs = BTreeSet::from_iter(words.filter(|word| !word.is_empty()).map(str::to_ascii_lowercase));

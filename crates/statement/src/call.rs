@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use cluster::Write;
 use dataflow::Dataflow;
-use exact::{Error, Result};
+use exact::{Dates, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use language::{Argument, Binder, Change, Coordinate, Dates, Relations, StepId};
+use language::{Argument, Binder, Change, Coordinate, Relations, StepId};
 use parking_lot::Mutex;
 use scheduler::{Account, Canceller};
 use tables::{Kind, PinnedTable, Transaction, Turn};

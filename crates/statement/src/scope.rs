@@ -98,8 +98,6 @@ pub struct ResultShape {
     pub declared: Vec<Option<Declared>>,
     /// For a question that is a `SELECT`: its plan over tables, which tells its keys and is never run.
     pub query: Option<Arc<Plan>>,
-    /// For a capture: its text parameters of which it makes a date or a timestamp.
-    pub dated_parameters: BTreeSet<String>,
 }
 
 /// How statements have to name a capture's tables now.
@@ -399,10 +397,6 @@ impl Relations for Scope {
 
     fn order(&self, name: &str) -> &[SortKey] {
         self.results.get(name).map_or(&[], |shape| &shape.order)
-    }
-
-    fn casts_to_date(&self, parameter: &str) -> bool {
-        self.results.values().any(|shape| shape.dated_parameters.contains(parameter))
     }
 
     fn at_baseline(&self) -> Option<&dyn Relations> {

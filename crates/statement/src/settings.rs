@@ -1,13 +1,13 @@
 //! What `SET` changes and `SHOW` shows.
 //!
 //! Drivers set many things when they connect. A setting is accepted if we honour it or if it cannot change an answer.
-//! One that would change how values are read or printed is fixed, and any other value for it is refused.
+//! One that would change how values are read or printed is honoured, or else fixed, and any other value for it is refused.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use exact::{Code, DateOrder, Error, Result};
+use exact::{Code, DateOrder, Dates, Error, Result, TimeZone};
 use serde::{Deserialize, Serialize};
 
 /// Names with a dot are the client's own, as in PostgreSQL. This many may be set at once.
@@ -44,6 +44,7 @@ enum Accepts {
     Only(&'static [&'static str]),
     /// `ISO`, an order of day and month, or both. It counts as changed only once an order has been given.
     DateStyle,
+    TimeZone,
     Milliseconds,
     Bytes,
     Count,
@@ -117,7 +118,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     // journal/bugs/crowded_query_goes_a_minute_without_a_reply.md.
     ("statement_timeout", "0", Accepts::Milliseconds),
     ("synchronous_commit", "on", Accepts::Anything),
-    ("timezone", "UTC", Accepts::Only(&["utc", "etc/utc", "gmt", "etc/gmt", "z", "0", "+00", "+00:00"])),
+    ("timezone", "UTC", Accepts::TimeZone),
     ("timezone_rules", "", Accepts::Nothing),
     // Gains nothing: see `default_transaction_deferrable`.
     ("transaction_deferrable", "off", Accepts::Switch),
@@ -191,6 +192,7 @@ pub struct Settings {
 #[derive(Clone, Debug)]
 struct Parsed {
     schemas: Vec<String>,
+    zone: TimeZone,
     is_read_only: bool,
     is_serializable: bool,
     wants_notices: bool,
@@ -215,6 +217,7 @@ impl Settings {
     fn parsed(&self) -> &Parsed {
         self.parsed.get_or_init(|| Parsed {
             schemas: self.get("search_path").ok().and_then(schemas_in).expect("the value was checked when it was set"),
+            zone: self.get("timezone").and_then(TimeZone::parse).expect("the value was checked when it was set"),
             is_read_only: self.get("transaction_read_only") == Ok("on"),
             is_serializable: self.get("transaction_isolation") == Ok("serializable"),
             wants_notices: !matches!(self.get("client_min_messages"), Ok("warning" | "error")),
@@ -331,6 +334,11 @@ impl Settings {
                     _ => return Err(refused(format!("Available values: '{default}' and '{DAY_FIRST}'."))),
                 }
             }
+            Accepts::TimeZone => match TimeZone::parse(value)?.to_string() {
+                // Drivers know an offset such as `GMT-05:30` by the name that they gave it.
+                offset if offset.starts_with('<') && value.parse::<f64>().is_err() => value.to_ascii_uppercase(),
+                name => name,
+            },
             Accepts::Milliseconds => show(amount(value, TIME_UNITS).ok_or_else(|| invalid(TIME_UNITS))?, TIME_UNITS),
             Accepts::Bytes => show(amount(value, SIZE_UNITS).ok_or_else(|| invalid(SIZE_UNITS))?, SIZE_UNITS),
             Accepts::Count => amount(value, COUNT_UNITS).ok_or_else(|| invalid(COUNT_UNITS))?.to_string(),
@@ -390,8 +398,9 @@ impl Settings {
     }
 
     /// How the dates in the session's own SQL are meant.
-    pub fn dates(&self) -> language::Dates {
-        if self.date_order() == DateOrder::DayFirst { language::Dates::DayFirst } else { language::Dates::MonthFirst }
+    pub fn dates(&self) -> Dates {
+        let order = if self.date_order() == DateOrder::DayFirst { DateOrder::DayFirst } else { DateOrder::MonthFirst };
+        Dates { order, zone: self.parsed().zone }
     }
 
     /// Whether writes are refused.
@@ -537,7 +546,7 @@ mod tests {
     fn what_would_change_an_answer_is_refused() {
         let mut settings = Settings::default();
         assert!(settings.set("DateStyle", "ISO, MDY").is_ok());
-        assert_eq!(settings.set("TimeZone", "Asia/Tokyo").unwrap_err().code, Code::UNSUPPORTED);
+        assert_eq!(settings.set("IntervalStyle", "iso_8601").unwrap_err().code, Code::UNSUPPORTED);
         assert_eq!(settings.set("statement_timeout", "-1").unwrap_err().code, Code::BAD_ARGUMENT);
         assert_eq!(settings.set("allow_partial_answers", "on").unwrap_err().code, Code::UNKNOWN_OBJECT);
     }

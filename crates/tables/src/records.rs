@@ -76,6 +76,9 @@ pub struct Origin {
     /// Those that `over_tables` was written from. An earlier format did not record them.
     #[serde(default)]
     pub views: Arc<[(String, Vec<Id>)]>,
+    /// The settings of the session that made it, under which its definition is always bound.
+    #[serde(default)]
+    pub dates: exact::Dates,
 }
 
 impl Origin {
@@ -129,6 +132,9 @@ pub struct View {
     /// Absent until one of an earlier format has been migrated.
     #[serde(default)]
     pub calls: Option<Calls>,
+    /// The settings under which its literals are read.
+    #[serde(default)]
+    pub dates: exact::Dates,
     /// Whether the transaction that holds it has written its query, though perhaps the same as before.
     #[serde(skip)]
     pub is_written: bool,
@@ -143,6 +149,9 @@ pub struct NamedScenario {
     /// Absent until one of an earlier format has been migrated.
     #[serde(default)]
     pub calls: Option<Calls>,
+    /// The settings under which its literals are read.
+    #[serde(default)]
+    pub dates: exact::Dates,
 }
 
 /// What the questions in a stored text gave when that was stored, and its calls of `what_if()` and its kin.

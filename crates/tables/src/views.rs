@@ -33,6 +33,7 @@ impl Transaction {
         Ok(View {
             has_lasting_types: false,
             calls: None,
+            dates: Default::default(),
             is_written: false,
             inputs: self.bind(&query, &read).await?,
             asked: self.bind(&query, &asked).await?,

@@ -4,12 +4,12 @@
 //! been renamed, or hides those that have been added. A table in a scenario's statement may be one that only a capture
 //! still has, so unless it is as it was, it becomes a [`Reference`].
 
-use exact::{Code, Error, Result};
+use exact::{Code, Dates, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use language::{AsStored, Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal};
+use language::{AsStored, Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal, with_literals_as_stored};
 
-use crate::entry::{Entry, Found};
+use crate::entry::{Body, Entry, Found};
 use crate::records::{Binding, BoundColumn, Id, NamedScenario, PinnedTable};
 use crate::reference::{Mismatch, Reference};
 use crate::transaction::Transaction;
@@ -31,22 +31,23 @@ impl NamedScenario {
 }
 
 impl Transaction {
-    /// The statement with a subquery in the place of each view that it reads.
-    pub async fn write_out_views(&self, statement: &str) -> Result<Rewritten> {
-        self.write_out_views_over(statement, &[]).await
+    /// The statement with a subquery in the place of each view that it reads, for a binder with these settings.
+    pub async fn write_out_views(&self, statement: &str, reader: Dates) -> Result<Rewritten> {
+        self.write_out_views_over(statement, &[], reader).await
     }
 
     /// The same, as if these tables still had the columns that they were pinned with.
-    pub async fn write_out_views_over(&self, statement: &str, pinned: &[PinnedTable]) -> Result<Rewritten> {
-        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0, pinned }
+    pub async fn write_out_views_over(&self, statement: &str, pinned: &[PinnedTable], reader: Dates) -> Result<Rewritten> {
+        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0, pinned, reader }
             .write(statement, None)
             .await
     }
 
     /// A named scenario's statements, with the views that they read written out.
-    pub async fn write_out_scenario(&self, scenario: &Entry) -> Result<String> {
-        let statement = NamedScenario::statement(scenario.scenario_text().expect("it is a scenario"));
-        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[] };
+    pub async fn write_out_scenario(&self, scenario: &Entry, reader: Dates) -> Result<String> {
+        let Body::Scenario(NamedScenario { text, dates, .. }) = &scenario.body else { unreachable!("it is a scenario") };
+        let statement = with_literals_as_stored(&NamedScenario::statement(text), *dates, reader);
+        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[], reader };
         Ok(writer.write(&statement, Some(scenario)).await?.text.split_off(SCENARIO_HEAD.len()))
     }
 
@@ -54,12 +55,15 @@ impl Transaction {
     pub async fn write_out_question(&self, holder: &Entry, question: &str) -> Result<String> {
         const HEAD: &str = "SELECT 1 FROM ";
         let statement = format!("{HEAD}{question}");
-        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[] };
+        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[], reader: Dates::default() };
         Ok(writer.write(&statement, Some(holder)).await?.text.split_off(HEAD.len()))
     }
 
     /// Whether a named scenario's text is sure to need no writing out, which is quick to tell.
-    pub async fn is_as_written(&self, scenario: &Entry) -> Result<bool> {
+    pub async fn is_as_written(&self, scenario: &Entry, reader: Dates) -> Result<bool> {
+        if matches!(&scenario.body, Body::Scenario(it) if with_literals_as_stored(&it.text, it.dates, reader) != it.text) {
+            return Ok(false);
+        }
         for binding in scenario.asked() {
             if !self.is_unchanged_table(binding).await? {
                 return Ok(false);
@@ -85,6 +89,7 @@ struct Writer<'a> {
     /// Inside how many views the text is.
     depth: usize,
     pinned: &'a [PinnedTable],
+    reader: Dates,
 }
 
 impl Writer<'_> {
@@ -267,8 +272,9 @@ impl Writer<'_> {
         }
         self.transaction.note_read(name);
         view.refusal.clone().map_or(Ok(()), Err)?;
-        let inner = Writer { mentions: Mention::all_within(&view.query)?, depth: self.depth + 1, ..*self };
-        Ok(format!("({})", inner.write(&view.query, Some(entry)).await?.text))
+        let query = with_literals_as_stored(&view.query, view.dates, self.reader);
+        let inner = Writer { mentions: Mention::all_within(&query)?, depth: self.depth + 1, ..*self };
+        Ok(format!("({})", inner.write(&query, Some(entry)).await?.text))
     }
 }
 

@@ -104,7 +104,7 @@ impl Hashing<'_> {
         }
         let lane_if_needed = |lane| if keys.iter().any(|key| side(key, lane).can_fail()) { lane } else { 0 };
         let [start, stop] = [LEFT_LANE, RIGHT_LANE].map(|lane| number(lane_if_needed(lane)));
-        let lanes = Series { start, stop, step: number(1) };
+        let lanes = Series::new(start, stop, number(1));
         let ours = self.put_into_lanes(left, LEFT_LANE, &lanes, &keys);
         let theirs = self.put_into_lanes(right, RIGHT_LANE, &lanes, &keys);
         for (ours, theirs) in ours.into_iter().zip(theirs) {

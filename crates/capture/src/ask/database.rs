@@ -13,10 +13,10 @@ use std::sync::Arc;
 use algebra::{Plan, SortKey, Source};
 use dataflow::{Dataflow, Executor, Input, Inputs};
 use edits::Edits;
-use exact::{Code, Columns, Error, Result, Type, Value};
+use exact::{Code, Columns, Error, Result, Value};
 use futures::{FutureExt, TryStreamExt};
 use language::{
-    BoundChange, Change, Dates, Declaration, Declared, Edit, Relations, Scenario, Shown, Step, Table, WhatIf,
+    BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Shown, Step, Table, WhatIf,
 };
 use statement::{Answered, Call, Kept, Place, Renamed, Scope};
 use tables::{Found, Kind};
@@ -376,10 +376,6 @@ impl Relations for Database<'_> {
         }
     }
 
-    fn casts_to_date(&self, parameter: &str) -> bool {
-        self.scope.casts_to_date(parameter)
-    }
-
     fn shown(&self, name: &str) -> Option<&[Shown]> {
         if self.is_captured(name) { Some(self.renamed?.shown.get(name)?) } else { self.tables.shown(name) }
     }
@@ -439,15 +435,7 @@ impl<S: Subqueries> Earlier<'_, S> {
             return Ok(None);
         };
         let mut rows = edits::Reader::rows(self, plan).boxed().await.map_err(|error| step.blame(error))?;
-        let value = rows.remove(0).remove(0);
-        if let Value::Text(text) = &value
-            && call.dates == Dates::Unambiguous
-            && !step.is_from_named_scenario()
-            && step.parameter().is_some_and(|name| self.database.casts_to_date(name))
-        {
-            Dates::check_unambiguous(text, Type::Timestamptz).map_err(|error| step.blame(error))?;
-        }
-        Ok(Some((place, value)))
+        Ok(Some((place, rows.remove(0).remove(0))))
     }
 
     async fn change(&self, step: &Step) -> Result<Change> {

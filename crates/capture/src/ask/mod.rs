@@ -15,7 +15,6 @@ mod attempts;
 mod changed_rows;
 mod compose;
 mod database;
-mod dated_parameters;
 pub mod describe;
 mod explain;
 mod fault;
@@ -222,7 +221,6 @@ pub fn result_shape(scope: &Scope, name: &str) -> Option<ResultShape> {
         order: capture.query().order().to_vec(),
         declared: capture.declared.clone(),
         query: None,
-        dated_parameters: dated_parameters::of(capture),
     })
 }
 

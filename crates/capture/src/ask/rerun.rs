@@ -44,7 +44,7 @@ pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Resu
     let Asked { capture, database, .. } = asked;
     capture.doubts.check_rerun()?;
     let Some((table, condition)) = &asked.traced else {
-        let query = with_parameters(capture.query().clone(), &asked.parameters())?;
+        let query = with_parameters(capture.query().clone().for_reader(call.dates), &asked.parameters())?;
         let query = if is_gated { query.gated()? } else { query };
         let inputs = database.inputs(&query).await?;
         return Ok((algebra::optimize(database.edited(query), &statistics(&inputs))?, inputs));
@@ -53,7 +53,7 @@ pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Resu
         true => capture.bound_again(&asked.found.entry, |binder| binder.for_tracing().with_all_fences())?,
         false => capture.bound_again(&asked.found.entry, |binder| binder.for_tracing())?,
     };
-    let query = with_parameters(traced.query.plan, &asked.parameters())?;
+    let query = with_parameters(traced.query.plan.for_reader(call.dates), &asked.parameters())?;
     let mut inputs = database.inputs(capture.query()).await?;
     inputs.extend(
         database.inputs(&Plan::Scan { source: algebra::Source::Named(table.name.clone()), columns: vec![] }).await?,

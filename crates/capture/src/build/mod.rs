@@ -188,6 +188,7 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
         doubt: None,
         upkeep: Upkeep::default(),
         views: Default::default(),
+        dates: call.dates,
     };
     Ok(Bound { call, scope, create, definition, zones, intent: made.intent, origin, previous: None })
 }

@@ -3,9 +3,9 @@
 //! Either is one commit, like any capture's, so until then the capture answers as before.
 
 use dataflow::statistics;
-use exact::{Code, Error, Result};
+use exact::{Code, Dates, Error, Result};
 use language::{
-    AlterCapture, AsStored, CreateCapture, Dates, Mention, Name, Parameter, Rewritten, identifiers, quote_with_schema,
+    AlterCapture, AsStored, CreateCapture, Definition, Mention, Name, Parameter, Rewritten, identifiers, quote_with_schema,
 };
 use provenance::Size;
 use statement::{Call, Scope};
@@ -13,7 +13,7 @@ use tables::{Binding, BoundColumn, Entry, Found, Kind, Origin, with_columns};
 
 use super::artefacts::subject;
 use super::schedule::{has_its_text, has_its_views, views_read};
-use super::{Made, Previous, bind, leave_out, make, now, prepare};
+use super::{Made, Previous, bind, leave_out, make, now, prepare, try_query};
 use crate::commit::Intent;
 use crate::stored::Capture;
 
@@ -52,6 +52,11 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
         let intent = Intent::Refresh { old: old.entry.clone(), occasion, views };
         let made = Made { intent, at: now(call), definition };
         let mut bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
+        if occasion == Occasion::Asked && call.dates.is_day_first() && bound.definition.query.plan.reads_month_first() {
+            let Definition { query, declaration, .. } = &bound.definition;
+            let checked = Box::pin(try_query(call, &bound.scope, query.plan.clone().for_reader(call.dates), declaration)).await;
+            checked.err().filter(Dates::is_refusal).map_or(Ok(()), Err)?;
+        }
         // Masked terms stay on the disks.
         if occasion != Occasion::Purge {
             bound.previous = Some(Previous::of(call, old, &bound.scope).await?);
@@ -64,7 +69,7 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
 
 /// The capture's definition over the views and tables that have its names today, and those tables.
 async fn by_names(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> {
-    let create = CreateCapture::parse(&call.transaction.write_out_views(&origin.definition).await?.text)?;
+    let create = CreateCapture::parse(&call.transaction.write_out_views(&origin.definition, origin.dates).await?.text)?;
     let mut tables = Scope::default();
     tables.add(&call.transaction, create.relations()).await?;
     check_classes_still_matter(origin, &create)?;
@@ -182,7 +187,7 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     let mut written = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?;
     let mut tables = pinned_tables(call, old, origin, &create).await?;
     // Only the new lines are the session's.
-    for line in sent.chunks(1).filter(|_| call.dates != Dates::MonthFirst) {
+    for line in sent.chunks(1).filter(|_| call.dates.is_day_first()) {
         let alone = CreateCapture::parse("CREATE CAPTURE c AS SELECT 1")?.allowing(line)?;
         if let Some(refusal) = bind(call, &tables, &alone, &origin.captured_at).err().filter(Dates::is_refusal) {
             return Err(in_definition(refusal));
@@ -261,7 +266,7 @@ pub(super) fn own_capture<'a>(call: &Call, scope: &'a Scope, name: &Name) -> Res
 }
 
 fn with_arguments(call: &Call, origin: &Origin) -> Call {
-    Call { arguments: origin.arguments.clone(), dates: Dates::MonthFirst, ..call.clone() }
+    Call { arguments: origin.arguments.clone(), dates: origin.dates, ..call.clone() }
 }
 
 /// A position in the stored definition means nothing in the client's statement.

@@ -1,7 +1,7 @@
 //! `SWEEP`: the rows at each point of a grid, behind the point's coordinates. The last axis moves fastest.
 
 use dataflow::Batches;
-use exact::{Code, Error, Result, Type, Vector, ZoneRules};
+use exact::{Code, Dates, Error, Result, Type, Vector, ZoneRules};
 use futures::{StreamExt, TryStreamExt, stream};
 use language::{Axis, Coordinate, Field, Ticks, WhatIf};
 use term_executor::Batch;
@@ -30,9 +30,10 @@ pub(super) async fn answer(mut subject: Subject, axes: &[Axis], fields: &[Field]
     }
     let answers = subject.at_each((0..count).map(|index| Point::at(point(&axes, index))).collect());
     let types: Vec<_> = fields.iter().map(|field| field.ty).collect();
+    let dates = subject.call.dates;
     let rows = answers.zip(stream::iter(0..count)).map(move |(batches, index)| {
         let (point, types) = (point(&axes, index), types.clone());
-        batches.map(|batches| batches.map(move |batch| behind(&point, batch?, &types)))
+        batches.map(|batches| batches.map(move |batch| behind(&point, batch?, &types, dates)))
     });
     Ok(Some(rows.try_flatten().boxed()))
 }
@@ -83,8 +84,8 @@ fn point(axes: &[Ticks], mut index: u64) -> Vec<Coordinate> {
     point
 }
 
-fn behind(point: &[Coordinate], Batch { rows, columns }: Batch, types: &[Type]) -> Result<Batch> {
+fn behind(point: &[Coordinate], Batch { rows, columns }: Batch, types: &[Type], dates: Dates) -> Result<Batch> {
     let coordinates = point.iter().map(|Coordinate { value, ty, .. }| Vector::constant(value.clone(), *ty, rows));
-    let columns = coordinates.chain(columns).zip(types).map(|(values, ty)| values.cast(*ty));
+    let columns = coordinates.chain(columns).zip(types).map(|(values, ty)| dates.convert_all(&values, *ty));
     Ok(Batch { rows, columns: columns.collect::<Result<_>>()? })
 }

@@ -65,10 +65,11 @@ pub async fn answer(
 
 async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf, question: &Question) -> Result<Rows> {
     let (found, capture) = Capture::named(scope, name)?;
-    let Some(relaxable) = capture.bound_again(&found.entry, |binder| binder)?.why_not else {
+    let Some(mut relaxable) = capture.bound_again(&found.entry, |binder| binder)?.why_not else {
         return Err(Error::new(Code::UNDECLARED, format!("capture \"{}\" keeps nothing for WHY NOT", name.text))
             .with_hint("Capture it again with this line in ALLOW: WHY NOT"));
     };
+    relaxable.plan = relaxable.plan.for_reader(call.dates);
     let subqueries = AtomicUsize::new(0);
     let asked = ask::under(call, scope, name, what_if, &subqueries).await?;
     let over_terms = match ask::admit(call, &asked).await? {

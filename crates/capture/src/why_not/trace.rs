@@ -23,7 +23,7 @@ pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &What
     let subqueries = AtomicUsize::new(0);
     let asked = ask::under(call, scope, name, what_if, &subqueries).await?;
     asked.note_edition(true)?;
-    let (query, values) = (traceable(&asked)?, asked.parameters());
+    let (query, values) = (traceable(call, &asked)?, asked.parameters());
     asked.database.run_changes().await?;
     let rows = async |care| {
         let mut trace = Trace::of_operators(&query, &values, question, care)?;
@@ -45,7 +45,7 @@ pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &What
 
 /// A sentence for each join whose right side has rows that fit the question, of which none has a partner.
 pub(super) async fn rows_without_partner(call: &Call, asked: &Asked<'_>, question: &Expr) -> Result<Vec<String>> {
-    let (query, values) = (traceable(asked)?, asked.parameters());
+    let (query, values) = (traceable(call, asked)?, asked.parameters());
     let mut trace = Trace::of_partners(&query, &values, question)?;
     let (tables, mut sentences) = (Tables::of(call, asked, &query, &mut trace).await?, vec![]);
     for count in &trace.counts {
@@ -68,10 +68,12 @@ fn table_names(plan: &Plan, scans: &[Plan]) -> String {
     plan.sources().into_iter().filter_map(name).unique().join(" and ")
 }
 
-fn traceable(Asked { capture, found, .. }: &Asked) -> Result<Traceable> {
+fn traceable(call: &Call, Asked { capture, found, .. }: &Asked) -> Result<Traceable> {
     capture.doubts.check_rerun()?;
     let query = capture.binder(&found.entry).traceable(&capture.query_text, &capture.declaration.parameters);
-    query.map_err(|error| Error { position: None, ..error })
+    let mut query = query.map_err(|error| Error { position: None, ..error })?;
+    query.plan = query.plan.take().for_reader(call.dates);
+    Ok(query)
 }
 
 /// The pinned tables, as the scenario leaves them, and the rows that are held.

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use algebra::Plan;
 use dataflow::{Executor, statistics};
-use exact::{Code, Error, Expr, Result, Value};
+use exact::{Code, Dates, Error, Expr, Result, Value};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use language::tokens::name_behind_alias;
@@ -28,12 +28,25 @@ pub(super) fn tells_limits_apart(relaxations: &Relaxations) -> bool {
 
 /// Relaxed SQL that has been checked over the captured tables, as the asker's session has to write it now.
 pub(super) async fn for_today(call: &Call, capture: &Found, sql: String) -> Result<String> {
-    let sql = with_names_of_today(call, capture, sql).await?;
-    if call.transaction.search_path(&call.settings.search_path(&call.user.name)).await?.is_none() {
-        return Ok(sql);
+    let setting = setting_for(call, capture, &sql)?;
+    let mut sql = with_names_of_today(call, capture, sql).await?;
+    if call.transaction.search_path(&call.settings.search_path(&call.user.name)).await?.is_some() {
+        let bare = Mention::all_in(&sql)?.into_iter().filter(|mention| mention.is_bare);
+        sql = Rewritten::new(&sql, bare.map(|it| (it.clone(), quote_with_schema(&it.name))).collect()).text;
     }
-    let bare = Mention::all_in(&sql)?.into_iter().filter(|mention| mention.is_bare);
-    Ok(Rewritten::new(&sql, bare.map(|it| (it.clone(), quote_with_schema(&it.name))).collect()).text)
+    Ok(setting + &sql)
+}
+
+/// What has to come before the capture's query, if that would mean something else in the asker's time zone.
+fn setting_for(call: &Call, capture: &Found, sql: &str) -> Result<String> {
+    let (own, tables) = (dates_of(capture), &Capture::of(&capture.entry)?.expect("it is a capture").declaration.tables);
+    let plan = |zone| bound(tables, sql, Dates { zone, ..own }).map(|query| query.plan).ok();
+    let is_the_same = own.zone == call.dates.zone || plan(own.zone).is_some_and(|it| Some(it) == plan(call.dates.zone));
+    Ok(if is_the_same { String::new() } else { format!("SET LOCAL TIME ZONE '{}'; ", own.zone) })
+}
+
+fn dates_of(capture: &Found) -> Dates {
+    capture.entry.origin().expect("it is a capture").dates
 }
 
 async fn with_names_of_today(call: &Call, capture: &Found, sql: String) -> Result<String> {
@@ -43,7 +56,7 @@ async fn with_names_of_today(call: &Call, capture: &Found, sql: String) -> Resul
     let plain = nulls
         .into_iter()
         .map_while(|null| AsStored::spelled_out_in(&sql, null))
-        .find(|plain| bound(captured, plain).is_ok());
+        .find(|plain| bound(captured, plain, dates_of(capture)).is_ok());
     let sql = plain.unwrap_or(sql);
     let tables = CapturedTables::of(&call.transaction, &capture.entry).await?;
     if tables.are_as_captured() {
@@ -58,15 +71,15 @@ async fn with_names_of_today(call: &Call, capture: &Found, sql: String) -> Resul
     today.extend(tables.today().map(|table| (table.name.clone(), table.clone())));
     let printed = || {
         let create = CreateCapture::parse(&format!("CREATE CAPTURE c AS {sql} ALLOW (WHY NOT)"))?;
-        Binder::new(&today, &[]).capture(&create)?.why_not.expect("it is allowed").source.relaxed(&[], &[], &[])
+        Binder::new(&today, &[]).with_dates(dates_of(capture)).capture(&create)?.why_not.expect("it is allowed").source.relaxed(&[], &[], &[])
     };
     // It cannot be bound if a column has been dropped, and then tells that to whoever runs it.
     Ok(printed().unwrap_or(sql))
 }
 
-fn bound(tables: &dyn Relations, sql: &str) -> Result<Query> {
+fn bound(tables: &dyn Relations, sql: &str, dates: Dates) -> Result<Query> {
     match Statement::parse(sql)?.command {
-        Command::Select { select, .. } => Binder::new(tables, &[]).query(&select),
+        Command::Select { select, .. } => Binder::new(tables, &[]).with_dates(dates).query(&select),
         _ => Err(Error::internal("it is no query")),
     }
 }
@@ -95,7 +108,7 @@ impl Searched<'_> {
     /// was asked for. If it lacks the `row` that the search has found, one of its own takes that one's place.
     pub async fn check(&self, sql: &str, set: Set, row: &mut Vec<Value>) -> Result<()> {
         let described = |fields: &[Field]| fields.iter().map(|it| (it.name.clone(), it.ty.name())).collect_vec();
-        let fault = match bound(&self.asked.capture.declaration.tables, sql) {
+        let fault = match bound(&self.asked.capture.declaration.tables, sql, dates_of(self.asked.found)) {
             Ok(Query { fields, .. }) if described(&fields) != described(&self.asked.capture.fields) => {
                 "it has other columns".to_owned()
             }

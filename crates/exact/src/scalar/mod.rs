@@ -129,6 +129,7 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
                 .unwrap_or(Value::Null)
         }
         (Cast, [value]) => value.cast(types[0], ty)?,
+        (Local(dates, function), _) => dates.apply(function, args, types, ty)?,
         (Canonical, [value]) => {
             if ty.has_synonyms() {
                 value.canonical()

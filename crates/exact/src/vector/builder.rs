@@ -9,7 +9,7 @@ use arrow::buffer::NullBuffer;
 use crate::calendar::{Civil, DAY, HOUR, MINUTE, SECOND};
 use crate::numeric::TENS;
 use crate::value::utf8;
-use crate::{Data, DateOrder, Result, Type, Value, Vector};
+use crate::{Data, Dates, Result, Type, Value, Vector};
 
 /// The most digits that always fit 64 bits.
 const NARROW_DIGITS: usize = 18;
@@ -17,7 +17,7 @@ const NARROW_DIGITS: usize = 18;
 /// Makes a vector from text fields.
 pub struct Builder {
     ty: Type,
-    order: DateOrder,
+    dates: Dates,
     capacity: usize,
     /// The digits that the type allows.
     range: RangeInclusive<i128>,
@@ -34,11 +34,12 @@ enum Values {
 
 impl Builder {
     pub fn new(ty: Type, capacity: usize) -> Builder {
-        Builder::in_order(ty, capacity, DateOrder::MonthFirst)
+        Builder::in_order(ty, capacity, Dates::default())
     }
 
-    /// One that reads dates in this order.
-    pub fn in_order(ty: Type, capacity: usize, order: DateOrder) -> Builder {
+    /// One that reads dates so.
+    pub fn in_order(ty: Type, capacity: usize, dates: impl Into<Dates>) -> Builder {
+        let dates = dates.into();
         let range = ty.digit_range();
         let values = match ty {
             Type::Bool => Values::Bool(BooleanBufferBuilder::new(capacity)),
@@ -46,7 +47,7 @@ impl Builder {
             _ if range.is_some() => Values::Narrow(Vec::with_capacity(capacity)),
             _ => Values::Any(Vec::with_capacity(capacity)),
         };
-        Builder { ty, order, capacity, range: range.unwrap_or(0..=0), values, nulls: NullBufferBuilder::new(capacity) }
+        Builder { ty, dates, capacity, range: range.unwrap_or(0..=0), values, nulls: NullBufferBuilder::new(capacity) }
     }
 
     pub(crate) fn parse_all(texts: &StringViewArray, nulls: Option<NullBuffer>, ty: Type) -> Result<Vector> {
@@ -68,7 +69,7 @@ impl Builder {
     pub fn push(&mut self, field: &[u8]) -> Result<()> {
         match (&mut self.values, field) {
             (Values::Narrow(values), _)
-                if let Some(digits) =
+                if (self.ty != Type::Timestamptz || self.dates.zone.is_utc()) && let Some(digits) =
                     read_digits(field, self.ty).filter(|digits| self.range.contains(&(*digits).into())) =>
             {
                 values.push(digits);
@@ -83,7 +84,7 @@ impl Builder {
 
     #[cold]
     fn push_unusual(&mut self, field: &[u8]) -> Result<()> {
-        let value = self.order.read(utf8(field)?, self.ty)?;
+        let value = self.dates.read(utf8(field)?, self.ty)?;
         match (&mut self.values, value.digits().and_then(|digits| i64::try_from(digits).ok())) {
             (Values::Narrow(values), Some(digits)) => values.push(digits),
             (Values::Narrow(values), None) => {
@@ -109,7 +110,7 @@ impl Builder {
 
     /// The rows so far. The builder starts afresh.
     pub fn finish(&mut self) -> Vector {
-        std::mem::replace(self, Builder::in_order(self.ty, self.capacity, self.order)).into_vector()
+        std::mem::replace(self, Builder::in_order(self.ty, self.capacity, self.dates)).into_vector()
     }
 
     fn into_vector(mut self) -> Vector {

@@ -13,7 +13,7 @@ use super::arrays::values;
 use crate::kernel::{Digits, Number, lanes};
 use crate::zone::Zone;
 use crate::{
-    Builder, Code, Coercion, Data, DateOrder, Error, Numeric, Result, Type, Value, Vector, calendar, moment, value,
+    Builder, Code, Coercion, Data, DateOrder, Dates, Error, Numeric, Result, Type, Value, Vector, calendar, moment, value,
 };
 
 impl Vector {
@@ -22,12 +22,13 @@ impl Vector {
         Vector::from_foreign_in(array, ty, DateOrder::MonthFirst)
     }
 
-    /// The same, where dates in text have this order.
-    pub fn from_foreign_in(array: &dyn Array, ty: Type, order: DateOrder) -> Result<Vector> {
+    /// The same, where dates in text have this order, and times without a zone are in this one.
+    pub fn from_foreign_in(array: &dyn Array, ty: Type, dates: impl Into<Dates>) -> Result<Vector> {
+        let dates = dates.into();
         let vector = match array.data_type() {
             DataType::Null => return Ok(Vector::constant(Value::Null, ty, array.len())),
-            DataType::Dictionary(_, values) => return Vector::from_foreign_in(&convert(array, values)?, ty, order),
-            DataType::Float16 => return Vector::from_foreign_in(&convert(array, &DataType::Float32)?, ty, order),
+            DataType::Dictionary(_, values) => return Vector::from_foreign_in(&convert(array, values)?, ty, dates),
+            DataType::Float16 => return Vector::from_foreign_in(&convert(array, &DataType::Float32)?, ty, dates),
             DataType::Float32 if ty.is_numeric() => return as_printed(array.as_primitive::<Float32Type>(), ty),
             DataType::Float64 if ty.is_numeric() => return as_printed(array.as_primitive::<Float64Type>(), ty),
             // Rounded up, the last instant of a day would fall on the next.
@@ -42,9 +43,10 @@ impl Vector {
             (DataType::Timestamp(_, Some(zone)), _, Type::Date | Type::Timestamp) => {
                 on_clocks_of(zone, vector)?.cast(ty)
             }
-            (DataType::Timestamp(_, Some(_)), _, Type::Text) => vector.cast(Type::Timestamptz)?.cast(ty),
+            (DataType::Timestamp(_, Some(_)), _, Type::Text) => dates.convert_all(&vector.cast(Type::Timestamptz)?, ty),
+            (DataType::Timestamp(_, None) | DataType::Date32 | DataType::Date64, ..) => dates.convert_all(&vector, ty),
             (_, Data::Text(texts), Type::Date | Type::Timestamp | Type::Timestamptz) => {
-                Builder::in_order(ty, vector.len, order).read_all(texts, vector.validity())
+                Builder::in_order(ty, vector.len, dates).read_all(texts, vector.validity())
             }
             _ => vector.cast(ty),
         }

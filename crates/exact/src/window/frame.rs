@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{PlaceInPartition, SortedRows};
 use crate::kernel::{Digits, Number};
-use crate::{Code, Column, Error, Expr, Function, Interval, Result, Type, Value, Vector};
+use crate::{Code, Column, Dates, Error, Expr, Function, Interval, Result, TimeZone, Type, Value, Vector};
 
 /// `ROWS BETWEEN 2 PRECEDING AND CURRENT ROW`, and the like.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,6 +17,9 @@ pub struct WindowFrame {
     pub start: FrameBound,
     pub end: FrameBound,
     pub exclusion: Exclusion,
+    /// On whose calendar a distance from a `timestamptz` is measured.
+    #[serde(default, skip_serializing_if = "TimeZone::is_utc")]
+    pub zone: TimeZone,
 }
 
 /// What a frame's offsets count.
@@ -58,6 +61,7 @@ impl Default for WindowFrame {
             start: FrameBound::Unbounded,
             end: FrameBound::CurrentRow,
             exclusion: Exclusion::NoOthers,
+            zone: TimeZone::UTC,
         }
     }
 }
@@ -143,7 +147,7 @@ impl WindowFrame {
                 let is_following = matches!(bound, FrameBound::Following(_));
                 match self.checked(offset, side)? {
                     Value::Int(count) if self.unit != FrameUnit::Range => (count, is_following),
-                    distance => return edges_by_value(Expr::Literal(distance, offset.ty()), is_following, side, rows),
+                    distance => return edges_by_value((Expr::Literal(distance, offset.ty()), self.zone), is_following, side, rows),
                 }
             }
         };
@@ -180,13 +184,13 @@ impl WindowFrame {
 }
 
 /// The edges of a `RANGE` frame that lie at a distance from each row's key. A NULL key is near only to its peers.
-fn edges_by_value(distance: Expr, is_following: bool, side: Side, rows: &SortedRows) -> Result<Vec<u32>> {
+fn edges_by_value((distance, zone): (Expr, TimeZone), is_following: bool, side: Side, rows: &SortedRows) -> Result<Vec<u32>> {
     let (keys, descending) = rows.leading_key.as_ref().ok_or_else(|| Error::internal("a RANGE frame has no key"))?;
     // As a numeric, an integer cannot overflow. And PostgreSQL measures on a real as on a double.
     let wide = if keys.ty.is_float() { Type::Float8 } else { keys.ty.as_numeric() };
     let key = Expr::from(Column { id: 0, ty: keys.ty }).cast(wide)?;
     let function = if is_following == *descending { Function::Subtract } else { Function::Add };
-    let targets = Expr::call(function, vec![key, distance])?.evaluate(rows.len(), &|_| keys.clone())?;
+    let targets = Dates::from(zone).call(function, vec![key, distance])?.evaluate(rows.len(), &|_| keys.clone())?;
     let comparer = Comparer::new(&keys.cast(if targets.ty.is_number() { wide } else { targets.ty })?, &targets);
     let is_before_edge = |other: u32, row: u32| {
         if keys.is_null(other as usize) {

@@ -8,15 +8,18 @@
 pub(crate) mod abbreviations;
 mod database;
 mod rules;
+mod setting;
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use jiff::Timestamp;
-use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+use jiff::tz::{AmbiguousOffset, Offset};
 
 pub use self::database::{ZoneEdition, load_zones};
 pub use self::rules::ZoneRules;
+pub use self::setting::TimeZone;
+pub(crate) use self::setting::offset_text;
 use crate::calendar::{self, Civil, DAY, SECOND};
 use crate::{Code, Error, Result};
 
@@ -29,7 +32,7 @@ const WEEKDAY_CYCLE: i64 = 28 * 366 * DAY;
 
 pub(crate) struct Zone {
     name: String,
-    clocks: TimeZone,
+    clocks: jiff::tz::TimeZone,
     fingerprint: OnceLock<u64>,
     /// Whether the cluster has later rules for it.
     is_superseded: AtomicBool,
@@ -37,7 +40,7 @@ pub(crate) struct Zone {
 
 impl Zone {
     fn new(name: &str, tzif: &[u8]) -> Result<Zone, jiff::Error> {
-        let clocks = TimeZone::tzif(name, tzif)?;
+        let clocks = jiff::tz::TimeZone::tzif(name, tzif)?;
         Ok(Zone { name: name.into(), clocks, fingerprint: OnceLock::new(), is_superseded: AtomicBool::new(false) })
     }
 
@@ -63,7 +66,11 @@ impl Zone {
 
     /// What its clocks show at an instant.
     pub fn clock_at(&self, instant: i64) -> Result<i64> {
-        calendar::timestamp(i128::from(instant) + micros(self.clocks.to_offset(within_database(instant))))
+        calendar::timestamp(i128::from(instant) + i128::from(self.offset_at(instant)))
+    }
+
+    fn offset_at(&self, instant: i64) -> i64 {
+        micros(self.clocks.to_offset(within_database(instant))) as i64
     }
 
     /// When its clocks show a time. Of two such instants it is the later; a time that was skipped is read by the old clock.

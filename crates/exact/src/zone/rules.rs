@@ -8,7 +8,7 @@ use std::pin::pin;
 use serde::{Deserialize, Serialize};
 
 use super::database::ours;
-use super::{Zone, ZoneEdition};
+use super::{TimeZone, Zone, ZoneEdition};
 use crate::{Code, Error, Expr, Function, Result, Type};
 
 thread_local! {
@@ -63,7 +63,7 @@ impl ZoneRules {
 
     /// Whether each of these zones is known to be the same among the `others`. A fixed offset always is.
     pub fn agree_with(&self, others: &ZoneRules) -> bool {
-        let is_fixed = |name: &str| !name.contains('/') || name.starts_with("Etc/");
+        let is_fixed = |name: &str| ["UTC", "GMT"].contains(&name) || name.starts_with("Etc/");
         self.all.is_none_or(|all| others.all == Some(all))
             && self.zones.iter().all(|(name, print)| is_fixed(name) || others.zones.get(name) == Some(print))
     }
@@ -81,11 +81,19 @@ impl ZoneRules {
                 Some(name) => ours().zone(name).into_iter().for_each(|zone| self.add(zone)),
                 None => self.all = Some(ours().fingerprint()),
             },
-            Expr::Call { function: Function::Cast, args, ty: Type::Timestamptz } if args[0].ty() == Type::Text => {
-                self.all = Some(ours().fingerprint());
+            Expr::Call { function, args, ty } => {
+                let (dates, function) = function.with_dates();
+                self.include_zone(dates.zone);
+                if (function, *ty) == (&Function::Cast, Type::Timestamptz) && args[0].ty() == Type::Text {
+                    self.all = Some(ours().fingerprint());
+                }
             }
             _ => {}
         });
+    }
+
+    pub fn include_zone(&mut self, zone: TimeZone) {
+        zone.rules().into_iter().for_each(|zone| self.add(zone));
     }
 
     /// The same zones as another edition has them, which `tzif` looks up. It is taken to differ from ours as a whole.
@@ -104,7 +112,9 @@ impl ZoneRules {
     }
 
     fn add(&mut self, zone: &Zone) {
-        self.zones.insert(zone.name.clone(), zone.fingerprint());
+        if !self.zones.contains_key(&zone.name) {
+            self.zones.insert(zone.name.clone(), zone.fingerprint());
+        }
     }
 
     /// Names a zone for which this process has other rules, if there is one.

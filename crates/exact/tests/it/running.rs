@@ -1,7 +1,7 @@
 //! Running sums against the fold that slides over any frame.
 
 use exact::{
-    Column, Exclusion, Expr, Fold, FrameBound, FrameUnit, Numeric, SortedRows, Type, Value, Vector, WindowCall,
+    Column, Expr, Fold, FrameBound, FrameUnit, Numeric, SortedRows, Type, Value, Vector, WindowCall,
     WindowFrame, WindowFunction,
 };
 use proptest::prelude::{any, proptest};
@@ -33,7 +33,7 @@ proptest! {
             for unit in [FrameUnit::Rows, FrameUnit::Groups] {
                 for end in [FrameBound::CurrentRow, FrameBound::Unbounded] {
                     let [running, sliding] = [FrameBound::Unbounded, FrameBound::Preceding(far.clone())].map(|start| {
-                        let frame = WindowFrame { unit, start, end: end.clone(), exclusion: Exclusion::NoOthers };
+                        let frame = WindowFrame { unit, start, end: end.clone(), ..WindowFrame::default() };
                         let arguments = vec![Column { id: 0, ty: values.ty }.into()];
                         let call = WindowCall { function: WindowFunction::Fold(fold), arguments, frame, ty };
                         call.evaluate(&sorted, &|_| values.clone()).unwrap().values().collect::<Vec<_>>()

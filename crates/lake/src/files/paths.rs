@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use exact::{Code, DateOrder, Error, Result, Type, Value};
+use exact::{Code, Dates, Error, Result, Type, Value};
 use glob::{MatchOptions, Pattern};
 use percent_encoding::percent_decode_str;
 
@@ -53,7 +53,7 @@ pub fn folder_values(path: &str) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
 }
 
 /// What the folder `name=text` gives to a column of this type.
-pub fn folder_value(name: &str, text: &str, ty: Type, date_order: DateOrder) -> Result<Value> {
+pub fn folder_value(name: &str, text: &str, ty: Type, dates: impl Into<Dates>) -> Result<Value> {
     let value = match percent_decode_str(text).decode_utf8().as_deref() {
         Ok(NULL_FOLDER) => Ok(Value::Null),
         // DuckDB's spelling.
@@ -63,7 +63,7 @@ pub fn folder_value(name: &str, text: &str, ty: Type, date_order: DateOrder) -> 
             Err(Error::new(Code::BAD_DATETIME, "an instant's date depends on a time zone that is not known")
                 .with_hint("Load it into a timestamptz column."))
         }
-        Ok(text) if !text.contains('\0') => date_order.read(text, ty),
+        Ok(text) if !text.contains('\0') => dates.into().read(text, ty),
         _ => Err(Error::new(Code::new(b"22021"), "invalid byte sequence for encoding \"UTF8\"")),
     };
     value.map_err(|error| Error { message: format!("{}, in the folder {name}={text}", error.message), ..error })

@@ -37,6 +37,8 @@ pub(super) struct Footer<'a> {
 /// What has to be done to one column's values.
 pub(super) struct Convention {
     is_uuid: bool,
+    /// Whether its timestamps are instants, though the library gives them no zone.
+    is_in_utc: bool,
     /// The library drops it if the column is stored in another unit than it had, as one of seconds always is.
     zone: Option<Arc<str>>,
     /// Present if early days are counted in the Julian calendar. It has the zone in which they begin.
@@ -128,6 +130,7 @@ impl<'a> Footer<'a> {
         let writers_zone = self.notes.get("org.apache.spark.timeZone").or(self.notes.get("writer.time.zone"));
         Convention {
             is_uuid: is_uuid(stored),
+            is_in_utc: is_int96(stored),
             zone,
             period: self.period(stored.name(), original, read),
             julian_in: self.is_julian(stored, read).then(|| writers_zone.unwrap_or(&"UTC").to_string()),
@@ -179,9 +182,10 @@ impl Convention {
             (DataType::Timestamp(TimeUnit::Microsecond, _), Some(zone)) => from_julian(array, 86_400_000_000, zone)?,
             _ => array.clone(),
         };
+        let own = self.zone.clone().or_else(|| self.is_in_utc.then(|| "UTC".into()));
         match array.data_type() {
-            DataType::Timestamp(unit, zone) if self.zone.is_some() && *zone != self.zone => {
-                let zoned = array.to_data().into_builder().data_type(DataType::Timestamp(*unit, self.zone.clone()));
+            DataType::Timestamp(unit, zone) if own.is_some() && *zone != own => {
+                let zoned = array.to_data().into_builder().data_type(DataType::Timestamp(*unit, own));
                 Ok(make_array(zoned.build().map_err(Error::internal)?))
             }
             _ => Ok(array),

@@ -167,7 +167,7 @@ impl Binder<'_> {
     /// The time at which the transaction began, or the capture was made.
     fn present(&self, ty: Type) -> Result<Expr> {
         let now = self.typing.now.ok_or_else(|| Error::unsupported("the current time in this place"))?;
-        Ok(self.held(Expr::Literal(Value::Timestamp(now), Type::Timestamptz).cast(ty)?))
+        Ok(self.held(self.typing.dates.cast(Expr::Literal(Value::Timestamp(now), Type::Timestamptz), ty)?))
     }
 }
 

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use exact::{Code, Error, Expr, Result, Type, Value, ZoneRules};
+use exact::{Code, Dates, Error, Expr, Result, Type, Value, ZoneRules};
 use sqlparser::ast;
 
 use super::expr::blame;
 use super::qualify::{WrittenCosts, in_order_of_cost};
 use super::scope::{Clause, Scope};
 use super::typing::Operand;
-use super::{Binder, Dates};
+use super::Binder;
 use crate::syntax::{Inserted, Step, Verb};
 use crate::{BoundChange, Change, Declaration, Edit, Insert, Name, Scenario, Table, TableColumn, WhatIf};
 
@@ -100,10 +100,7 @@ impl Binder<'_> {
         self.typing.start_statement();
         let value = match value {
             Some(value) => self
-                .at_point_of(step, |binder| {
-                    let value = binder.cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)?;
-                    binder.check_date_of_parameter(&parameter.name, &value).map(|()| value)
-                })
+                .at_point_of(step, |binder| binder.cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario))
                 .map_err(|error| step.blame(error))?,
             None => parameter.default.clone(),
         };

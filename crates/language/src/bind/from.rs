@@ -141,7 +141,6 @@ impl Binder<'_> {
             }
             TableFactor::Table { name: function, alias, .. } if let Some(name) = answer_name(source) => {
                 let name = name?;
-                self.note_call(&name.text);
                 let (plan, columns) = self.scan(&name)?;
                 (plan, function.0.last().and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
@@ -153,8 +152,7 @@ impl Binder<'_> {
                 (plan, name.and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
-                let is_stored = alias.as_ref().is_some_and(|alias| alias.name.value == super::Dates::STORED);
-                let bind = |binder: &mut Self| binder.with_dates_of(is_stored, |it| it.rows(subquery, Consumer::Query));
+                let bind = |binder: &mut Self| binder.rows(subquery, Consumer::Query);
                 let rows = if *lateral { self.without_marks(bind)? } else { self.without_lateral(bind)? };
                 let columns = rows.columns();
                 self.subquery_outputs.extend(rows.outputs.iter().map(|output| output.column));
@@ -244,7 +242,7 @@ impl Binder<'_> {
             _ => {
                 let names = merged_names(constraint, &scope, &right_scope);
                 let on;
-                (on, from_right) = merge(&mut scope, right_scope, &names, kept, &mut self.declarations)?;
+                (on, from_right) = merge(&mut scope, right_scope, &names, kept, &mut self.declarations, self.typing.dates)?;
                 (KeyEqualities::Using(names.into_iter().map(|name| name.text).collect(), on), Vec::new())
             }
         };
@@ -339,6 +337,7 @@ fn merge(
     names: &[Name],
     kept: Preserved,
     declarations: &mut Declarations,
+    dates: exact::Dates,
 ) -> Result<(Vec<Expr>, FromRight)> {
     let (mut merged, mut on, mut from_right) = (Columns::new(), Vec::new(), FromRight::new());
     for name in names {
@@ -359,7 +358,7 @@ fn merge(
                 TextType::Varchar | TextType::TextOrVarchar if other.may_be_character() => unpadded(side.clone()),
                 _ => Ok(side.clone()),
             };
-            on.push(Expr::call(
+            on.push(dates.call(
                 Function::Equal,
                 vec![beside(&left, of_left, of_right)?, beside(&right, of_right, of_left)?],
             )?);
@@ -375,7 +374,7 @@ fn merge(
             // The merged column has the left side's type, also where its value is the right side's.
             let right = if is_made_a_character { unpadded(right)? } else { right };
             let value = match kept {
-                Preserved::Both => return Expr::call(Function::Coalesce, vec![left, right]),
+                Preserved::Both => return dates.call(Function::Coalesce, vec![left, right]),
                 Preserved::Right => right,
                 Preserved::Neither if ty.is_numeric() && is_right_plain && !is_left_plain => {
                     from_right.push((on.len() - 1, left));
@@ -384,7 +383,7 @@ fn merge(
                 _ => left,
             };
             let ty = if ty.is_numeric() { value.ty().as_numeric() } else { ty };
-            value.cast(ty)
+            dates.cast(value, ty)
         };
         merged.push((name.text.clone(), pair().map_err(|error: Error| error.at(name.position))?));
     }

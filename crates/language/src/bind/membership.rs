@@ -1,6 +1,6 @@
 //! Comparisons of rows, and of a value with a list: `IN`, `ANY` and `ALL`.
 
-use exact::{Code, Column, Error, Expr, Function, Result, Type, Value};
+use exact::{Code, Column, Dates, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, DataType};
 
 use super::character::TextType;
@@ -196,7 +196,7 @@ impl Binder<'_> {
                     .collect()
             }
             other => match self.operand(other)? {
-                Operand::Untyped(Untyped { text, position, argument }) => {
+                Operand::Untyped(Untyped { text, position, argument, dates }) => {
                     // The client has given the members their type, or else the array's first use does.
                     let ty = argument.and_then(|at| match self.typing.arguments[at] {
                         Argument::Array(_, ty) => Some(ty),
@@ -214,7 +214,7 @@ impl Binder<'_> {
                         Some(ty) => self.typing.typed(member, ty).map(|it| Some(it.into())),
                         None => Ok(Some(member)),
                     };
-                    members_of(&text, position)?.into_iter().map(typed).collect()
+                    members_of(&text, position, dates)?.into_iter().map(typed).collect()
                 }
                 Operand::Typed(_) => {
                     Err(Error::new(Code::new(b"42809"), "op ANY/ALL (array) requires array on right side"))
@@ -236,7 +236,7 @@ impl Binder<'_> {
             let fixed = listable && !member.contains(&|part| matches!(part, Expr::Column(_) | Expr::Parameter(..)));
             match if fixed && !matches!(member, Expr::Literal(..)) { self.typing.simplified(member)? } else { member } {
                 Expr::Literal(constant, ty) if listable && constant != Value::Null => {
-                    constants.push(listed(constant, ty, suggested)?);
+                    constants.push(listed(constant, ty, suggested, self.typing.dates)?);
                 }
                 other => others.push(other),
             }
@@ -250,12 +250,12 @@ impl Binder<'_> {
         }
         let mut matches = Vec::new();
         for other in others {
-            matches.push(Expr::call(comparison.clone(), vec![self.builder.copy_expr(&value)?, other])?);
+            matches.push(self.typing.dates.call(comparison.clone(), vec![self.builder.copy_expr(&value)?, other])?);
         }
         let listed = constants.len();
         if !constants.is_empty() {
             let ty = if suggested.is_numeric() { value.ty().as_numeric() } else { suggested };
-            value = value.cast(ty)?;
+            value = self.typing.dates.cast(value, ty)?;
             matches.insert(0, boolean_call(Function::In(constants.into()), vec![value]));
         }
         if let Some(costs) = self.costs() {
@@ -271,11 +271,11 @@ impl Binder<'_> {
 }
 
 /// A constant as a member of a list of `ty`. A number keeps its scale.
-fn listed(constant: Value, from: Type, ty: Type) -> Result<Value> {
+fn listed(constant: Value, from: Type, ty: Type, dates: Dates) -> Result<Value> {
     if from == ty || (from.is_integer() && ty.is_integer()) || from.is_numeric() {
         return Ok(constant);
     }
-    constant.cast(from, if ty.is_numeric() { from.as_numeric() } else { ty })
+    dates.convert(&constant, from, if ty.is_numeric() { from.as_numeric() } else { ty })
 }
 
 fn opposite(comparison: Function) -> Function {
@@ -290,10 +290,10 @@ fn opposite(comparison: Function) -> Function {
 }
 
 /// Those of an array in its text form, which stands at this position.
-pub(super) fn members_of(text: &str, position: u32) -> Result<Vec<Operand>> {
+pub(super) fn members_of(text: &str, position: u32, dates: Option<Dates>) -> Result<Vec<Operand>> {
     let malformed = || Error::new(Code::BAD_TEXT, format!("malformed array literal: \"{text}\"")).at(position);
     let members = array_members(text).ok_or_else(malformed)?.into_iter();
-    Ok(members.map(|text| Operand::Untyped(Untyped { text, argument: None, position })).collect())
+    Ok(members.map(|text| Operand::Untyped(Untyped { text, argument: None, position, dates })).collect())
 }
 
 /// A value's text as it stands in that of an array.

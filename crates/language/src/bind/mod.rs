@@ -24,7 +24,6 @@ mod capture;
 mod change;
 mod character;
 mod cte;
-mod dates;
 mod declared;
 mod expr;
 mod folded_case;
@@ -60,15 +59,13 @@ mod window;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
 
 use algebra::{Plan, SortKey, Source};
-use exact::{Code, Columns, Error, Expr, Result, Type, Value};
+use exact::{Code, Columns, Dates, Error, Expr, Result, Type, Value};
 
 pub(crate) use self::call::{start_of_age_today, type_of_present};
 pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
 use self::cte::Ctes;
-pub use self::dates::Dates;
 use self::declared::Declarations;
 pub use self::declared::Declared;
 use self::folded_case::FoldedCases;
@@ -106,11 +103,6 @@ pub trait Relations {
     /// The limit that the relation's column at this position is declared with.
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {
         Declared::of(&self.relation(name)?.columns[position])
-    }
-
-    /// Whether a capture makes a date or a timestamp of its text parameter of this name.
-    fn casts_to_date(&self, _parameter: &str) -> bool {
-        false
     }
 
     /// What the names mean to a sweep's axes and a search's target, if that differs.
@@ -172,8 +164,6 @@ pub struct Binder<'a> {
     is_rehearsal: bool,
     lost: shown::Lost,
     recipient: Recipient,
-    /// The calls and questions in `FROM` that it has met under [`Dates::Unambiguous`].
-    own_calls: Arc<Mutex<BTreeSet<String>>>,
 }
 
 /// What counts against [`crate::limits`].
@@ -209,7 +199,6 @@ impl<'a> Binder<'a> {
             is_rehearsal: false,
             lost: shown::Lost::default(),
             recipient: Recipient::Statement,
-            own_calls: Arc::default(),
         }
     }
 
@@ -219,15 +208,14 @@ impl<'a> Binder<'a> {
         self
     }
 
-    /// From now on it computes nothing, so no constant can fail. Its plans are not to be run.
-    pub fn only_describe(&mut self) {
-        self.typing.describing = true;
-    }
-
-    /// A binder that reads dates so.
+    /// A binder for a session with these settings.
     pub fn with_dates(mut self, dates: Dates) -> Binder<'a> {
         self.typing.dates = dates;
         self
+    }
+
+    pub fn dates(&self) -> Dates {
+        self.typing.dates
     }
 
     /// A binder that computes each column of a subquery in `FROM` where it is written. Its plans give the same rows, but
@@ -253,7 +241,6 @@ impl<'a> Binder<'a> {
     pub fn another(&self) -> Binder<'a> {
         let mut another = Binder::new(self.relations, self.typing.arguments);
         another.typing.now = self.typing.now;
-        another.own_calls = self.own_calls.clone();
         another.with_dates(self.typing.dates)
     }
 
@@ -279,11 +266,11 @@ impl<'a> Binder<'a> {
         &self.typing.point
     }
 
-    /// Binds a part of a scenario's statement, with the inputs and the dates as that reads them.
+    /// Binds a part of a scenario's statement, with the inputs as that reads them.
     fn at_point_of<T>(&mut self, step: &crate::Step, bind: impl FnOnce(&mut Self) -> T) -> T {
         let around = (!step.inputs.is_empty()).then(|| std::mem::take(&mut self.typing.point));
         around.iter().for_each(|around| self.move_to(step.point(around)));
-        let bound = self.with_dates_of(step.is_from_named_scenario(), bind);
+        let bound = bind(self);
         around.into_iter().for_each(|around| self.typing.point = around);
         bound
     }

@@ -20,6 +20,7 @@ use crate::build::subqueries::Subqueries;
 use crate::limits::{MAX_OPERATORS, MAX_PARSER_DEPTH, too_complex};
 use crate::relaxable::{NewNames, Notes};
 use crate::syntax::start;
+use crate::stored_literal::with_plain_literals;
 use crate::{Name, Operator, OperatorKind, Relaxable, Select, Table, Wording, parse};
 
 /// Gives each operator its switch, while a relaxable query is being bound.
@@ -76,7 +77,7 @@ impl OperatorLabel {
     fn spellings(&self) -> Vec<String> {
         match self {
             OperatorLabel::Conjuncts(conjuncts) => {
-                conjuncts.iter().map(|each| unparenthesized(each).to_string()).collect()
+                conjuncts.iter().map(|each| with_plain_literals(unparenthesized(each).to_string())).collect()
             }
             OperatorLabel::Words(words) => vec![words.clone()],
         }
@@ -86,7 +87,7 @@ impl OperatorLabel {
 impl Binder<'_> {
     /// A conjunct of the clause of this name.
     pub(super) fn conjunct<'q>(&mut self, written: &'q ast::Expr, name: &str) -> Result<Conjunct<'q>> {
-        let is_it = |(pin, _): &(Name, bool)| pin.text == unparenthesized(written).to_string();
+        let is_it = |(pin, _): &(Name, bool)| pin.text == with_plain_literals(unparenthesized(written).to_string());
         let bound =
             self.pinned_if(|relaxing| relaxing.pins.iter().any(is_it), |binder| binder.predicate(written, name))?;
         Ok(Conjunct { written, bound })
@@ -127,6 +128,7 @@ impl Binder<'_> {
             peers: Vec::new(),
             wording: Wording { text: text.to_owned(), arguments, now: self.typing.now, notes, ..Wording::default() },
         });
+        self.typing.stored_moments.clear();
         let (select, typing) = (Select::of(tree), self.typing.clone());
         let pinned = |binder: &Self| binder.switches.0.as_ref().map(|relaxing| relaxing.pinned_queries.len());
         // A `WITH` query has its switches before a pinned conjunct is found to read it.
@@ -140,7 +142,8 @@ impl Binder<'_> {
             self.start_again(typing.clone(), Some(first_switch));
         };
         self.subqueries.first_switch = None;
-        let Relaxing { pins, found, wording, .. } = self.switches.0.take().expect("it was set above");
+        let Relaxing { pins, found, mut wording, .. } = self.switches.0.take().expect("it was set above");
+        (wording.notes.dates, wording.notes.stored_moments) = (self.typing.dates, self.typing.stored_moments.clone());
 
         let spellings = || found.iter().flat_map(|(_, label)| label.spellings()).collect::<Vec<_>>().join("; ");
         if let Some((pin, _)) = pins.iter().find(|(_, used)| !used) {
@@ -405,7 +408,7 @@ pub(super) fn named(text: &str, found: Vec<(Operator, OperatorLabel)>) -> Result
     let mut operators = Vec::new();
     for (operator, label) in found {
         let name = match label {
-            OperatorLabel::Conjuncts(conjuncts) => parse::as_written(text, &conjuncts)?.join(" AND "),
+            OperatorLabel::Conjuncts(conjuncts) => with_plain_literals(parse::as_written(text, &conjuncts)?.join(" AND ")),
             OperatorLabel::Words(words) => words,
         };
         operators.push(Operator { name, ..operator });

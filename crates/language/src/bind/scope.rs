@@ -146,7 +146,7 @@ impl Scope {
         // It is a column that `USING` has merged.
         let Expr::Call { function, args, ty } = value else { return None };
         let args = args.iter().map(|arg| self.spelled(arg, in_sight)).collect::<Option<Vec<_>>>()?.join(", ");
-        match function {
+        match function.with_dates().1 {
             Function::Coalesce => Some(format!("coalesce({args})")),
             Function::Cast => Some(format!("CAST({args} AS {})", ty.name())),
             _ => None,

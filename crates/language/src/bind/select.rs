@@ -346,7 +346,7 @@ fn picks_in_inherited_order(rows: &Plan, on: &[usize], sorted_by: &[usize]) -> b
 }
 
 fn series_exprs(series: &mut Option<(Column, Series)>) -> impl Iterator<Item = &mut Expr> {
-    series.iter_mut().flat_map(|(_, Series { start, stop, step })| [start, stop, step])
+    series.iter_mut().flat_map(|(_, Series { start, stop, step, .. })| [start, stop, step])
 }
 
 /// Refuses the clauses that we lack. Gives its `GROUP BY`.

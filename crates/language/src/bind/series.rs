@@ -136,10 +136,11 @@ impl Binder<'_> {
             Some(Type::Timestamp) => (Type::Timestamp, Type::Interval),
             _ => (Type::Timestamptz, Type::Interval),
         };
+        let zone = if ty == Type::Timestamptz { self.typing.dates.zone } else { Default::default() };
         let mut argument = |operand: Operand, ty: Type| match self.typing.typed(operand, ty)? {
-            value if value.ty().coercion(ty) == Some(Coercion::Implicit) => value.cast(ty),
+            value if value.ty().coercion(ty) == Some(Coercion::Implicit) => self.typing.dates.cast(value, ty),
             _ => Err(unknown()),
         };
-        Ok(Series { start: argument(start, ty)?, stop: argument(stop, ty)?, step: argument(step, step_type)? })
+        Ok(Series { start: argument(start, ty)?, stop: argument(stop, ty)?, step: argument(step, step_type)?, zone })
     }
 }

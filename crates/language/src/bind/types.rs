@@ -87,7 +87,7 @@ impl Typing<'_> {
         let value = self.typed(operand, ty)?;
         // Plain `numeric` keeps a value's digits, so the scale that is known stays known.
         let ty = if ty == Type::Numeric && value.ty().is_number() { value.ty().as_numeric() } else { ty };
-        let value = self.dates.cast(value, ty, self.text_inputs())?;
+        let value = self.dates.cast(value, ty)?;
         match max_chars {
             Some(chars) => Expr::call(Function::Varchar { chars, cut: true }, vec![value]),
             None => Ok(value),
@@ -97,7 +97,7 @@ impl Typing<'_> {
     /// The operand as a value of the column's type, with the checks of an assignment but for `NOT NULL`.
     pub(super) fn assign(&mut self, operand: Operand, column: &TableColumn) -> Result<Expr> {
         let operand = self.for_conversion(operand, column.ty, Code::TYPE_MISMATCH)?;
-        let mut value = self.typed(operand, column.ty)?.assign(column.ty, &column.name)?;
+        let mut value = self.typed(operand, column.ty)?.assign(column.ty, &column.name, self.dates)?;
         if let Some(chars) = column.max_chars {
             value = Expr::call(Function::Varchar { chars, cut: false }, vec![value])?;
         }

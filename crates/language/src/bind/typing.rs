@@ -1,12 +1,12 @@
 //! Literals, and those that have no type until their place gives them one.
 
-use exact::{Code, Error, Expr, Function, Result, Type, Value};
+use exact::{Code, Dates, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
 use super::membership::{array_member, members_of};
 use super::misreading::Misreading;
 use super::scope::Clause;
-use super::{Argument, Dates};
+use super::Argument;
 use crate::syntax::start;
 use crate::{Coordinate, Parameter, Reading, string_literal};
 
@@ -26,6 +26,8 @@ pub(super) struct Untyped {
     /// Which argument it is, if any.
     pub argument: Option<usize>,
     pub position: u32,
+    /// The settings under which it was written, if it is a [stored](crate::stored_literal) one.
+    pub dates: Option<Dates>,
 }
 
 impl Operand {
@@ -68,6 +70,8 @@ pub(super) struct Typing<'a> {
     /// What `now()` gives, in microseconds since 1970.
     pub now: Option<i64>,
     pub dates: Dates,
+    /// The stored literals that have been read as dates or timestamps: each position, with a text that every session reads so.
+    pub stored_moments: Vec<(u32, String)>,
     /// Whether a value of type `character` has been met: see [`super::character`].
     pub has_characters: bool,
     /// Whether the trailing spaces of one have been kept somewhere.
@@ -89,6 +93,7 @@ impl<'a> Typing<'a> {
             parameters: None,
             now: None,
             dates: Dates::default(),
+            stored_moments: Vec::new(),
             has_characters: false,
             shows_padding: false,
         }
@@ -215,7 +220,7 @@ impl<'a> Typing<'a> {
             | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => Some(text.clone()),
             other => return Err(Error::unsupported(format_args!("the literal {other}"))),
         };
-        Ok(Operand::Untyped(Untyped { text, argument: None, position }))
+        Ok(Operand::Untyped(Untyped { text, argument: None, position, dates: crate::stored_literal::dates_of(&literal.value) }))
     }
 
     /// What the client has given for a placeholder such as `$1`.
@@ -230,7 +235,7 @@ impl<'a> Typing<'a> {
             return Ok(match input.reading {
                 Reading::Typed | Reading::Pending => Expr::Literal(input.value.clone(), input.ty).into(),
                 Reading::Untyped => {
-                    Operand::Untyped(Untyped { text: input.value.to_text(Type::Text), argument: None, position })
+                    Operand::Untyped(Untyped { text: input.value.to_text(Type::Text), argument: None, position, dates: None })
                 }
                 Reading::Open(parameter) => Expr::Parameter(parameter, input.ty).into(),
             });
@@ -263,9 +268,9 @@ impl<'a> Typing<'a> {
             }
             Argument::Pending(Some(ty)) => Expr::null(*ty).into(),
             Argument::Untyped(text) | Argument::Array(text, _) => {
-                Operand::Untyped(Untyped { text: text.clone(), argument, position })
+                Operand::Untyped(Untyped { text: text.clone(), argument, position, dates: None })
             }
-            Argument::Pending(None) => Operand::Untyped(Untyped { text: None, argument, position }),
+            Argument::Pending(None) => Operand::Untyped(Untyped { text: None, argument, position, dates: None }),
         };
         self.as_settled(operand)
     }
@@ -287,15 +292,15 @@ impl<'a> Typing<'a> {
 
     /// An operand that is to be cast or assigned to `ty`. An array can be, to text alone, and is refused with `code` otherwise.
     pub(super) fn for_conversion(&mut self, operand: Operand, ty: Type, code: Code) -> Result<Operand> {
-        if let (Operand::Untyped(Untyped { text, argument: Some(at), position }), Type::Text) = (&operand, ty)
+        if let (Operand::Untyped(Untyped { text, argument: Some(at), position, .. }), Type::Text) = (&operand, ty)
             && let Argument::Array(_, of_members) = self.arguments[*at]
         {
             let Some(text) = text else { return Ok(Expr::null(Type::Text).into()) };
             let mut shown = Vec::new();
-            for member in members_of(text, *position)? {
+            for member in members_of(text, *position, None)? {
                 let member = self.typed(member, of_members)?;
                 let of_member = member.ty();
-                shown.push(array_member(self.constant(member)?.to_text(of_member)));
+                shown.push(array_member(self.dates.text_of(&self.constant(member)?, of_member)?));
             }
             return Expr::quoted(&format!("{{{}}}", shown.join(",")), Type::Text).map(Operand::Typed);
         }
@@ -332,20 +337,12 @@ impl<'a> Typing<'a> {
             self.inferred[argument].get_or_insert(read_as);
             self.widen(argument, read_as);
         }
-        match &untyped.text {
-            Some(text) => self.dates.quoted(text, read_as).map_err(|error| error.at(untyped.position)),
-            None => Ok(Expr::null(ty)),
+        let Untyped { text: Some(text), position, dates, .. } = untyped else { return Ok(Expr::null(ty)) };
+        let value = dates.unwrap_or(self.dates).quoted(&text, read_as).map_err(|error| error.at(position))?;
+        if dates.is_some() && ty.is_moment() {
+            self.stored_moments.extend(value.literal().and_then(|it| it.to_text(ty)).map(|text| (position, text)));
         }
-    }
-
-    /// The values of a sweep's inputs of type `text`, and those of no type yet that may have a day before a month.
-    pub(super) fn text_inputs(&self) -> impl Iterator<Item = &str> {
-        self.point.iter().filter_map(|input| match &input.value {
-            Value::Text(text) if input.reading != Reading::Untyped || super::dates::may_have_a_day_first(text) => {
-                Some(&**text)
-            }
-            _ => None,
-        })
+        Ok(value)
     }
 
     /// The operand as it would be if it were bound now: a placeholder may have been given a type since it was.
@@ -368,7 +365,7 @@ impl<'a> Typing<'a> {
                 untyped => self.typed(untyped, function.untyped_argument(index, &types))?,
             });
         }
-        Expr::call(function, args)
+        self.dates.call(function, args)
     }
 
     /// The operands as values of the one type that `construct`, such as `VALUES`, gives them.
@@ -376,7 +373,7 @@ impl<'a> Typing<'a> {
         let suggested = common_type(operands.iter().filter_map(Operand::ty), construct)?;
         let values = operands.into_iter().map(|operand| self.typed(operand, suggested)).collect::<Result<Vec<_>>>()?;
         let ty = common_type(values.iter().map(Expr::ty), construct)?;
-        values.into_iter().map(|value| value.cast(ty)).collect()
+        values.into_iter().map(|value| self.dates.cast(value, ty)).collect()
     }
 }
 

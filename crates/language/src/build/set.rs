@@ -54,7 +54,7 @@ impl PlanBuilder {
             (_, true) => {
                 let copies = if op == SetOperation::Intersect { Function::Least } else { Function::Subtract };
                 let series =
-                    Series { start: bigint(1), stop: Expr::call(copies, vec![in_left, in_right])?, step: bigint(1) };
+                    Series::new(bigint(1), Expr::call(copies, vec![in_left, in_right])?, bigint(1));
                 groups.series(self.column(Type::Int8), series)
             }
         };

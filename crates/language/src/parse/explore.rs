@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use exact::{Code, Error, Numeric, Result, Type, Value, ZoneRules};
+use exact::{Code, Dates, Error, Numeric, Result, Type, ZoneRules};
 use sqlparser::ast;
 use sqlparser::tokenizer::Token;
 
 use super::tokens::is_word;
 use super::{Reader, table};
-use crate::axis::Extent;
+use crate::axis::{Extent, listed};
 use crate::{Attribution, Axis, Command, CreateScenario, Exploration, Name, Select, WhatIf};
 
 impl Reader<'_> {
@@ -105,12 +105,9 @@ impl Reader<'_> {
                 .at(self.position()));
         }
         if self.word("in") {
-            let members = self.enclosed(Self::constant)?;
-            let ty = type_of_list(&members).ok_or_else(|| {
-                Error::new(Code::TYPE_MISMATCH, format!("the values of ${} differ in type", name.text))
-                    .at(name.position)
-            })?;
-            return Ok(vec![(name, Extent::List(members, ty))]);
+            let written: Arc<[ast::Expr]> = self.enclosed(Self::expr)?.into();
+            let (members, ty) = listed(&name, &written, Dates::default())?;
+            return Ok(vec![(name, Extent::List { written, members, ty })]);
         }
         let mut is_whole = true;
         let from = self.number_after("from", &mut is_whole)?;
@@ -122,22 +119,13 @@ impl Reader<'_> {
     fn number_after(&mut self, word: &str, is_whole: &mut bool) -> Result<Numeric> {
         self.expect_word(word)?;
         let position = self.position();
-        let (value, ty) = self.constant()?;
+        let (value, ty) = crate::bind::free_constant(&self.expr()?, Dates::default())?;
         *is_whole &= ty.is_some_and(Type::is_integer);
         value.to_numeric().ok_or_else(|| {
             Error::new(Code::TYPE_MISMATCH, "a range is one of numbers")
                 .with_hint("List other values: IN (…).")
                 .at(position)
         })
-    }
-
-    fn constant(&mut self) -> Result<(Value, Option<Type>)> {
-        let constant = crate::bind::free_constant(&self.expr()?, self.dates)?;
-        // It gets its type where it is read, which may be in stored SQL.
-        if let ((Value::Text(text), None), crate::Dates::Unambiguous) = (&constant, self.dates) {
-            crate::Dates::check_untyped(text.to_string())?;
-        }
-        Ok(constant)
     }
 }
 
@@ -154,22 +142,4 @@ fn as_number(target: ast::Expr) -> ast::Expr {
         },
         _ => target,
     }
-}
-
-/// The type in which all of an input's values can be shown.
-fn type_of_list(members: &[(Value, Option<Type>)]) -> Option<Type> {
-    let mut types = members.iter().filter_map(|(_, ty)| *ty);
-    let first = types.next().unwrap_or(Type::Text);
-    let ty = types.try_fold(first, Type::common)?;
-    let has_a_time = |member: &(Value, Option<Type>)| {
-        let (Value::Text(text), None) = member else { return false };
-        let shown = Value::parse(text, Type::Timestamp).ok().and_then(|it| it.to_text(Type::Timestamp));
-        shown.is_some_and(|shown| shown.contains(':') && !shown.trim_end_matches(" BC").ends_with(" 00:00:00"))
-    };
-    if ty == Type::Date && members.iter().any(has_a_time) {
-        return Some(Type::Timestamp);
-    }
-    // A quoted number keeps the places that it is written with.
-    let has_quoted = members.iter().any(|(value, ty)| ty.is_none() && !value.is_null());
-    Some(if has_quoted && ty.is_number() { Type::Numeric } else { ty })
 }

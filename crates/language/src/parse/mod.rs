@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use exact::{Code, Error, Result};
+use exact::{Code, Dates, Error, Result};
 use sqlparser::ast::{self, Visit, VisitMut, Visitor};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -47,20 +47,22 @@ use self::tokens::{Positions, is_word, tokenize};
 pub(crate) use self::written::{as_written, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
 use crate::syntax::{Form, Step, mentions_in, start};
-use crate::{Command, Condition, Dates, Mention, Name, Role, Select, Statement, WhatIf};
+use crate::{Command, Condition, Mention, Name, Role, Select, Statement, WhatIf};
 
 /// The statements of `text`, but for empty ones. Positions in errors, now and when binding, count from its start.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
     with_reader(text, |reader| std::iter::from_fn(|| reader.statement().transpose()).collect())
 }
 
-/// Fails if one of the constants that are computed as a statement is read, a column's default or a sweep's value, depends on the order of dates.
-pub fn check_constants_are_unambiguous(statement: &str) -> Result<()> {
-    let read = with_reader(statement, |reader| {
-        reader.dates = Dates::Unambiguous;
-        reader.command()
-    });
-    read.err().filter(Dates::is_refusal).map_or(Ok(()), |refusal| Err(Error { position: None, ..refusal }))
+impl Statement {
+    /// The same with the columns' defaults, which are computed as they are read, under these settings. Its positions count from its own start.
+    pub fn with_defaults_under(&self, dates: Dates) -> Result<Statement> {
+        let command = with_reader(&self.text, |reader| {
+            reader.dates = dates;
+            reader.command()
+        });
+        Ok(Statement { command: command?, ..self.clone() })
+    }
 }
 
 /// A capture's query, from its own text.
@@ -156,7 +158,7 @@ fn with_tokens<T>(text: &str, tokens: Vec<TokenWithSpan>, read: impl FnOnce(&mut
         parser,
         mentions: None,
         calls: None,
-        dates: Dates::MonthFirst,
+        dates: Dates::default(),
     })
 }
 
@@ -167,7 +169,7 @@ struct Reader<'a> {
     /// Those so far, if they are wanted.
     mentions: Option<Vec<Mention>>,
     calls: Option<call_sites::Calls>,
-    /// For the constants that are computed as they are read.
+    /// For the columns' defaults.
     dates: Dates,
 }
 

@@ -1,6 +1,6 @@
 //! The statements about the connection that drivers send.
 
-use exact::Result;
+use exact::{Code, Error, Interval, Result, Type, Value};
 use sqlparser::tokenizer::Token;
 
 use super::Reader;
@@ -93,7 +93,11 @@ impl Reader<'_> {
             return Err(self.unexpected("= or TO"));
         }
         let is_default = self.word("default") || (name == "timezone" && self.word("local"));
-        let mut values = if is_default { None } else { Some(self.list(Self::setting_value)?) };
+        let mut values = match is_default {
+            true => None,
+            false if name == "timezone" && self.word("interval") => Some(vec![self.hours_of_interval()?]),
+            false => Some(self.list(Self::setting_value)?),
+        };
         // Each is one schema's name, even a string that has a comma, and has to be read back as that.
         if name == "search_path" {
             values.iter_mut().flatten().for_each(|schema| *schema = quote(schema));
@@ -116,8 +120,18 @@ impl Reader<'_> {
         }
     }
 
+    /// What follows `SET TIME ZONE INTERVAL`.
+    fn hours_of_interval(&mut self) -> Result<String> {
+        let text = self.string()?;
+        let unit = if !self.words(&["hour", "to", "minute"]) && self.word("hour") { " hours" } else { "" };
+        match Value::parse(&format!("{text}{unit}"), Type::Interval)? {
+            Value::Interval(Interval { months: 0, days: 0, micros }) => Ok((micros as f64 / 3.6e9).to_string()),
+            _ => Err(Error::new(Code::BAD_ARGUMENT, "a time zone's interval cannot include months or days")),
+        }
+    }
+
     fn setting_value(&mut self) -> Result<String> {
-        let sign = if self.take(Token::Minus) { "-" } else { "" };
+        let sign = if !self.take(Token::Plus) && self.take(Token::Minus) { "-" } else { "" };
         match self.peek().clone() {
             Token::Number(digits, _) => {
                 self.parser.advance_token();

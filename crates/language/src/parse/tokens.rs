@@ -97,7 +97,7 @@ fn check_ends_of_numbers(tokens: &[TokenWithSpan]) -> Result<()> {
 }
 
 /// Makes one string of those that only a line break parts. The later parts become white space.
-fn join_continued_strings(tokens: &mut [TokenWithSpan]) -> Result<()> {
+pub(crate) fn join_continued_strings(tokens: &mut [TokenWithSpan]) -> Result<()> {
     // The place of the last string, while only white space has followed it, and whether a line has ended since.
     let mut open: Option<(usize, bool)> = None;
     for at in 0..tokens.len() {

@@ -105,6 +105,13 @@ impl VisitorMut for Editor<'_> {
         literal.value = ast::Value::Placeholder(match &literal.value {
             ast::Value::SingleQuotedString(text) => string_literal(text),
             ast::Value::NationalStringLiteral(text) => format!("N{}", string_literal(text)),
+            // The members of an array share one position, and keep its tag.
+            stored @ ast::Value::DollarQuotedString(ast::DollarQuotedString { value, .. })
+                if crate::stored_literal::dates_of(stored).is_some() && !value.contains('{') =>
+            {
+                let moment = self.wording.notes.stored_moments.iter().find(|(at, _)| *at == start(literal.span));
+                string_literal(moment.map_or(value, |(_, text)| text))
+            }
             ast::Value::Placeholder(name) => self.filled(&name[1..]),
             _ => return ControlFlow::Continue(()),
         });
@@ -119,7 +126,7 @@ impl<'a> Editor<'a> {
     }
 
     fn captured_at(&self, ty: exact::Type) -> Option<String> {
-        Some(Value::Timestamp(self.wording.now?).cast(Type::Timestamptz, ty).ok()?.to_sql(ty))
+        Some(self.wording.notes.dates.convert(&Value::Timestamp(self.wording.now?), Type::Timestamptz, ty).ok()?.to_sql(ty))
     }
 
     fn filled(&self, name: &str) -> String {

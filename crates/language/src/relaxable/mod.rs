@@ -101,6 +101,10 @@ pub(crate) struct Notes {
     /// Whether an item that is numbered is joined to another.
     pub joins_numbered_rows: bool,
     pub new_names: NewNames,
+    /// The settings that it was bound under.
+    pub dates: exact::Dates,
+    /// For each [stored literal](crate::stored_literal) that is a date or a timestamp, a text that means it to every session.
+    pub stored_moments: Vec<(u32, String)>,
 }
 
 /// The order in which a call takes the rows that its own `ORDER BY` leaves tied.

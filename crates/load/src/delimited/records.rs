@@ -91,7 +91,7 @@ impl Layout {
         let target = &self.columns.target;
         let column = &target.table.columns[target.positions[given]];
         Slot {
-            builder: Builder::in_order(column.ty, capacity, target.rules.date_order),
+            builder: Builder::in_order(column.ty, capacity, target.rules.dates()),
             column,
             force_null: self.options.force_null.has(&column.name),
             force_not_null: self.options.force_not_null.has(&column.name),

@@ -144,6 +144,11 @@ impl Given {
         value.or_else(|unknown| if is_once_set || self.has_set(name) { Ok(String::new()) } else { Err(unknown) })
     }
 
+    /// With the day first, a date whose order matters is refused.
+    pub fn dates(&self) -> exact::Dates {
+        self.settings.borrow().dates().unambiguous()
+    }
+
     fn has_set(&self, name: &str) -> bool {
         self.effects
             .borrow()

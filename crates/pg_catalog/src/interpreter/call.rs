@@ -130,8 +130,10 @@ impl Compiler {
             ("format", [_, ..]) => {
                 let inputs: Vec<_> = inputs.into_iter().map(|input| self.shown(input)).collect::<Result<_>>()?;
                 let types: Vec<_> = inputs.iter().map(|input| input.ty.held_as()).collect();
+                let dates = self.given.dates();
                 Ok(Scalar::computed(PgType::named("text"), inputs, move |values| {
-                    formatted(values.iter().zip(&types).map(|(value, ty)| value.to_text(*ty)))
+                    let texts = values.iter().zip(&types).map(|(value, ty)| dates.text_of(value, *ty));
+                    formatted(texts.collect::<Result<Vec<_>>>()?.into_iter())
                 }))
             }
             ("to_regtype", [_]) => of_text("regtype", |name| {
@@ -218,7 +220,7 @@ impl Compiler {
                 .push(constant.map_or(exact::Column { id: place as u32, ty }.into(), |value| Expr::Literal(value, ty)));
             typed.push(input);
         }
-        let call = Expr::call(function, columns)?;
+        let call = self.given.dates().call(function, columns)?;
         Ok(Scalar::computed(PgType::of(call.ty()), typed, move |values| {
             limits::bounded(call.evaluate_row(&|column| values[column.id as usize].clone()))
         }))

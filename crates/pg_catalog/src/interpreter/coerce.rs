@@ -63,13 +63,10 @@ impl Compiler {
                 let message = format!("cannot cast type {} to {}", held.name(), wanted.name());
                 return Err(Error::new(Code::new(b"42846"), message));
             }
-            _ if is_from_text && wanted.is_moment() && self.given.setting("datestyle")?.contains("DMY") => {
-                Scalar::strict(to, vec![value], move |values| {
-                    language::Dates::check_unambiguous(as_str(&values[0]), wanted)?;
-                    values[0].cast(held, wanted)
-                })
+            _ => {
+                let dates = self.given.dates();
+                Scalar::strict(to, vec![value], move |values| dates.convert(&values[0], held, wanted))
             }
-            _ => Scalar::strict(to, vec![value], move |values| values[0].cast(held, wanted)),
         })
     }
 

@@ -123,7 +123,7 @@ impl Refresh<'_> {
         let signed = self.together(signed, &[&columns[..], &[sign]].concat());
         let counted = signed.aggregate(columns.clone(), vec![(count, Aggregate::count_rows().merge(sign.into()))]);
         let counted = counted.filter(vec![Expr::call(Function::Greater, vec![count.into(), number(0)])?]);
-        let copies = Series { start: number(1), stop: count.into(), step: number(1) };
+        let copies = Series::new(number(1), count.into(), number(1));
         Ok(counted.series(self.fresh.column(Type::Int8), copies).keep(columns))
     }
 

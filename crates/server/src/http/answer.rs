@@ -1,6 +1,6 @@
 //! One statement's result as JSON. Every value is PostgreSQL's text for it, because JSON's readers turn numbers into floats.
 
-use exact::{Result, Value};
+use exact::{Dates, Result, Value};
 use futures::TryStreamExt;
 use serde::Serialize;
 use session::Rows;
@@ -42,7 +42,7 @@ pub struct Column {
 
 impl Answer {
     /// All the rows or none: an answer is never cut short.
-    pub async fn of(mut rows: Rows, grain: Option<Grain>, bytes: &mut usize) -> Result<Answer> {
+    pub async fn of(mut rows: Rows, grain: Option<Grain>, dates: Dates, bytes: &mut usize) -> Result<Answer> {
         let mut count = |more: usize| {
             *bytes += more;
             if *bytes > HTTP_ANSWER_BYTES_MAX {
@@ -62,7 +62,8 @@ impl Answer {
         let mut typed: Vec<Vec<Value>> = vec![];
         while let Some(batch) = rows.batches.try_next().await? {
             for row in 0..batch.rows {
-                let values: Vec<_> = batch.columns.iter().map(|column| column.value(row).to_text(column.ty)).collect();
+                let values = batch.columns.iter().map(|column| dates.text_of(&column.value(row), column.ty));
+                let values = values.collect::<Result<Vec<_>>>()?;
                 let texts_bytes: usize = values.iter().flatten().map(String::len).sum();
                 count(size_of_val(&values) + size_of_val(&values[..]) + texts_bytes)?;
                 answer.rows.push(values);

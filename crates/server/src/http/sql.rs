@@ -287,7 +287,7 @@ impl Exchange<'_> {
                     true => self.conversation.session.grain(statement, &self.arguments).await?,
                     false => None,
                 };
-                Answer::of(rows, grain, bytes).await
+                Answer::of(rows, grain, self.conversation.session.dates(), bytes).await
             }
             Outcome::Done(tag) => Ok(Answer { tag, ..Answer::default() }),
             Outcome::CopyIn(copy) => {

@@ -117,7 +117,7 @@ impl Connection {
         let Running { mut cursor, mut entry } = self.resume(*suspended)?;
         self.conversation.backend.canceller.aim_at(&entry.account);
         let before = cursor.sent;
-        let has_ended = match entry.cover(cursor.send(&mut self.socket, formats, limit)).await {
+        let has_ended = match entry.cover(cursor.send(&mut self.socket, formats, self.conversation.session.dates(), limit)).await {
             Ok(tag) => tag.is_some(),
             Err(stop) => return Err(stopped(entry, stop)),
         };

@@ -295,9 +295,9 @@ impl Connection {
             parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid, is_shared, widened_oid, is_narrow });
         }
         let sent_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
-        let order = self.conversation.session.date_order();
+        let dates = self.conversation.session.dates();
         let read = || {
-            let (read, zones) = ZoneRules::consulted_by(|| arguments(&parameters, order));
+            let (read, zones) = ZoneRules::consulted_by(|| arguments(&parameters, dates));
             read.map(|read| (read, zones))
         };
         let ((arguments, values_bytes), zones) = match sent_bytes <= PARAMETERS_BYTES_SMALL {

@@ -1,7 +1,7 @@
 //! The types and values of a statement's parameters, as the protocol has them.
 
 use bytes::Buf;
-use exact::{Code, DateOrder, Error, Result, Type, Value};
+use exact::{Code, Dates, Error, Result, Type, Value};
 use language::Argument;
 use pgwire::api::Type as Named;
 
@@ -66,20 +66,20 @@ pub struct Parameter<'a> {
 }
 
 /// Their values, and about what those take.
-pub fn arguments(parameters: &[Parameter], order: DateOrder) -> Result<(Vec<Argument>, usize)> {
+pub fn arguments(parameters: &[Parameter], dates: Dates) -> Result<(Vec<Argument>, usize)> {
     let mut arguments = Vec::with_capacity(parameters.len());
     let mut total_bytes = 0;
     for &Parameter { bytes, is_binary, oid, is_shared, widened_oid, is_narrow } in parameters {
         governor::checkpoint();
         let is_shared = is_shared || widened_oid.is_some();
-        let argument = match argument(bytes, is_binary, oid, order)? {
-            Argument::Typed(value, ty) if is_shared => Argument::Untyped(value.to_text(ty)),
+        let argument = match argument(bytes, is_binary, oid, dates)? {
+            Argument::Typed(value, ty) if is_shared => Argument::Untyped(dates.text_of(&value, ty)?),
             Argument::Array(text, _) if is_shared => Argument::Untyped(text),
             argument => argument,
         };
         let argument = match (&argument, widened_oid) {
             (Argument::Untyped(Some(text)), Some(oid)) if !has_only_integers(text, is_narrow) => {
-                self::argument(Some(text.as_bytes()), false, oid, order)?
+                self::argument(Some(text.as_bytes()), false, oid, dates)?
             }
             _ => argument,
         };
@@ -110,13 +110,13 @@ fn check_size(bytes: usize) -> Result<()> {
 }
 
 /// The value of a parameter of the type that has this object id.
-fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32, order: DateOrder) -> Result<Argument> {
+fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32, dates: Dates) -> Result<Argument> {
     if oid == Named::BPCHAR_ARRAY.oid() && bytes.is_some() {
         return Err(Error::unsupported("a parameter of type character[]").with_hint("Give it the type text[]."));
     } else if is_array(oid) {
         let member = Named::from_oid(oid).and_then(|array| member_oid(&array)).unwrap_or(0);
         let text =
-            bytes.map(|bytes| if is_binary { array_text(bytes, member) } else { respelt(text(bytes)?, member, order) });
+            bytes.map(|bytes| if is_binary { array_text(bytes, member, dates) } else { respelt(text(bytes)?, member, dates) });
         return Ok(match declared_type(member) {
             Ok(Some(ty)) => Argument::Array(text.transpose()?, ty),
             _ => Argument::Untyped(text.transpose()?),
@@ -135,7 +135,7 @@ fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32, order: DateOrder) -
             Argument::Typed(number, if fits { ty } else { Type::Int8 })
         }
         (Some(bytes), Some(ty)) if is_binary => Argument::Typed(Value::from_binary(bytes, ty)?, ty),
-        (Some(bytes), Some(ty)) => Argument::Typed(order.read(text(bytes)?, ty)?, ty),
+        (Some(bytes), Some(ty)) => Argument::Typed(dates.read(text(bytes)?, ty)?, ty),
     })
 }
 
@@ -150,7 +150,7 @@ fn text(bytes: &[u8]) -> Result<&str> {
 }
 
 /// From the binary form of an array of one dimension.
-fn array_text(mut bytes: &[u8], member_oid: u32) -> Result<String> {
+fn array_text(mut bytes: &[u8], member_oid: u32, dates: Dates) -> Result<String> {
     let malformed = || Error::new(Code::new(b"22P03"), "incorrect binary data format in an array");
     let integer = |bytes: &mut &[u8]| bytes.try_get_i32().map_err(|_| malformed());
     let [dimensions, _has_nulls, oid] = [integer(&mut bytes)?, integer(&mut bytes)?, integer(&mut bytes)?];
@@ -164,7 +164,7 @@ fn array_text(mut bytes: &[u8], member_oid: u32) -> Result<String> {
             Ok(length) => Some(bytes.split_off(..length).ok_or_else(malformed)?),
             Err(_) => None,
         };
-        let Argument::Typed(value, ty) = argument(member, true, member_oid, DateOrder::MonthFirst)? else {
+        let Argument::Typed(value, ty) = argument(member, true, member_oid, dates)? else {
             return Err(malformed());
         };
         members.push(&value, ty)?;
@@ -173,13 +173,13 @@ fn array_text(mut bytes: &[u8], member_oid: u32) -> Result<String> {
 }
 
 /// From the client's spelling of an array. One that cannot be read is left for the statement to refuse.
-fn respelt(text: &str, member_oid: u32, order: DateOrder) -> Result<String> {
+fn respelt(text: &str, member_oid: u32, dates: Dates) -> Result<String> {
     let (Ok(Some(ty)), Some(given)) = (declared_type(member_oid), language::array_members(text)) else {
         return Ok(text.to_owned());
     };
     let mut members = Members::default();
     for member in given {
-        match member.map_or(Ok(Value::Null), |member| order.read(&member, ty)) {
+        match member.map_or(Ok(Value::Null), |member| dates.read(&member, ty)) {
             Ok(value) => members.push(&value, ty)?,
             Err(_) => return Ok(text.to_owned()),
         }

@@ -1,6 +1,6 @@
 //! Results, written straight from their vectors into the connection's buffer.
 
-use exact::{Cells, Value};
+use exact::{Cells, Dates, Value};
 use futures::StreamExt;
 use language::Field;
 use pg_catalog::{PgType, modifier_of};
@@ -89,7 +89,7 @@ impl Cursor {
     }
 
     /// Sends at most `limit` rows or, without formats, skips them. Gives the command tag if it came to the end.
-    pub async fn send(&mut self, socket: &mut Socket, formats: Option<&Formats>, limit: u64) -> Result<Option<String>> {
+    pub async fn send(&mut self, socket: &mut Socket, formats: Option<&Formats>, dates: Dates, limit: u64) -> Result<Option<String>> {
         // Or the descriptions of many results without rows would pile up.
         if socket.is_full() {
             socket.flush().await?;
@@ -106,7 +106,7 @@ impl Cursor {
             }
             let rows = (limit - count).min((self.batch.rows - self.next).min(self.rows_at_once) as u64) as usize;
             if let Some(formats) = formats {
-                self.write_rows(rows, formats, &mut cells, &mut socket.output);
+                self.write_rows(rows, formats, dates, &mut cells, &mut socket.output)?;
             }
             (self.next, self.sent, count) = (self.next + rows, self.sent + rows as u64, count + rows as u64);
             if socket.is_full() {
@@ -117,7 +117,7 @@ impl Cursor {
     }
 
     /// Appends a `DataRow` for each of the next so many rows.
-    fn write_rows(&self, rows: usize, formats: &Formats, cells: &mut Cells, out: &mut Vec<u8>) {
+    fn write_rows(&self, rows: usize, formats: &Formats, dates: Dates, cells: &mut Cells, out: &mut Vec<u8>) -> exact::Result<()> {
         for (index, column) in self.batch.columns.iter().map(|column| column.slice(self.next, rows)).enumerate() {
             match (formats.is_binary(index), self.types.get(index)) {
                 (true, Some(array)) if array.member().is_some() => {
@@ -125,7 +125,8 @@ impl Cursor {
                         cells.push(|out| write_with_length(out, |out| write_array(&value, *array, out)));
                     }
                 }
-                (is_binary, _) => cells.push_column(&column, is_binary),
+                (true, _) => cells.push_column(&column, true),
+                (false, _) => cells.push_column(&dates.shown(column)?, false),
             }
         }
         let [high, low] = (self.batch.columns.len() as i16).to_be_bytes();
@@ -133,6 +134,7 @@ impl Cursor {
             let [a, b, c, d] = (bytes as i32 + 6).to_be_bytes();
             [b'D', a, b, c, d, high, low]
         });
+        Ok(())
     }
 }
 

@@ -150,13 +150,6 @@ async fn sign_in(
     }
     let mut conversation = Conversation::open(server, identity, client, hang_up_test)?;
     let options = parameters.remove("options").unwrap_or_default();
-    // JDBC sends its machine's zone unasked, beside this style of dates, and goes by the zone that is reported back.
-    let is_jdbc = parameters.get("DateStyle").is_some_and(|style| style == "ISO");
-    if let Some(zone) = is_jdbc.then(|| parameters.remove("TimeZone")).flatten()
-        && conversation.session.configure("TimeZone", &zone).is_err()
-    {
-        socket.send_notice(format!("the time zone is UTC here, not {zone}"));
-    }
     // Some drivers send this unasked, so it tells nothing of the user's dates.
     parameters.retain(|name, value| {
         !(name.eq_ignore_ascii_case("DateStyle") && value.replace(' ', "").eq_ignore_ascii_case("ISO,MDY"))

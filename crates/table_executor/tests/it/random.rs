@@ -268,7 +268,7 @@ impl Random {
     fn series(&mut self, input: Plan) -> Plan {
         let columns: Vec<_> = input.columns().into_iter().filter(|column| column.ty.is_integer()).collect();
         let stop = call(Function::Modulo, [self.operand(&columns, Type::Int4), Expr::integer(4)]);
-        let series = Series { start: Expr::integer(0), stop, step: Expr::integer(self.pick(&[1, 2])) };
+        let series = Series::new(Expr::integer(0), stop, Expr::integer(self.pick(&[1, 2])));
         input.series(self.fresh.column(Type::Int4), series)
     }
 

@@ -53,31 +53,32 @@ fn with_the_day_first_no_text_of_the_session_is_read_otherwise() {
     assert_eq!(node.run("SELECT * FROM t WHERE day = ANY ('{1.4.2026}')"), "2026-04-01|01/04/2026");
     let bound = node.client.run_bound("SELECT $1::date", &[Some("01/04/2026".into())]).unwrap().unwrap();
     assert_eq!(bound.scalar(), Some("2026-04-01"));
-    assert_eq!(node.run("TABLE old"), "2026-01-04|2026-01-04");
+    assert_eq!(node.run("SELECT fixed FROM old"), "2026-01-04");
     assert_eq!(node.run("SELECT to_date('01/04/2026', 'DD/MM/YYYY') FROM old"), "2026-04-01");
     node.run("CREATE VIEW texts AS SELECT written FROM t; CREATE CAPTURE n AS SELECT count(*) FROM t ALLOW (ALL)");
     assert_eq!(node.run("SELECT CAST('2026-04-01' AS date), 'x' AS date FROM old"), "2026-04-01|x");
-    assert_eq!(node.run("SELECT computed + interval '1 day' AS date FROM old"), "2026-01-05 00:00:00");
+    assert_eq!(node.run("SELECT fixed + interval '1 day' AS date FROM old"), "2026-01-05 00:00:00");
     let statements = Some("DELETE FROM t WHERE written::date < day".into());
     let bound = node.client.run_bound("SELECT * FROM what_if('n', $1)", &[statements]).unwrap();
     assert_eq!(bound.unwrap_err().code, "0A000");
     for sql in [
+        "TABLE old",
         "SELECT written::date FROM t",
         "SELECT CAST(written || ' 12:00' AS timestamp) FROM texts",
         "SELECT '01/04'\n'/2026'::date FROM texts",
         "SELECT to_date('01/04/2026'::date::text, 'YYYY-MM-DD') FROM texts",
-        "CREATE TABLE u (day text); ALTER TABLE u ALTER day TYPE date USING CAST(day || '/2026' AS date)",
+        "CREATE TABLE u AS SELECT '01/04' AS day; ALTER TABLE u ALTER day TYPE date USING CAST(day || '/2026' AS date)",
         "SELECT * FROM what_if('n', $$DELETE FROM t WHERE day = '01,04,2026'$$)",
         r"SELECT * FROM old WHERE fixed = ANY ('{01\/04\/2026}')",
         "SELECT to_timestamp('01/04/2026' - fixed) FROM old",
         "SELECT date(1 || substr(written, 3)) FROM texts",
         "SELECT * FROM old WHERE fixed = '01/04/2026'",
         "CREATE VIEW new AS SELECT date '01/04/2026'",
-        "CREATE VIEW new AS SELECT CAST(written AS timestamp) FROM t",
+        "CREATE VIEW new AS SELECT CAST(written AS timestamp) FROM t; TABLE new",
         "CREATE TABLE u (day date DEFAULT '01/04/2026')",
-        "CREATE TABLE u (day text); ALTER TABLE u ALTER day TYPE date USING day::date",
+        "CREATE TABLE u AS SELECT written AS day FROM t; ALTER TABLE u ALTER day TYPE date USING day::date",
         "CREATE SCENARIO s AS (DELETE FROM t WHERE day < '01/04/2026')",
-        "CREATE SCENARIO s AS (DELETE FROM t WHERE day < written::date)",
+        "CREATE SCENARIO s AS (DELETE FROM t WHERE day < written::date); TABLE s.n",
         "CREATE CAPTURE c AS SELECT count(*) FROM t WHERE day < '01/04/2026' ALLOW (DELETE FROM t)",
     ] {
         assert_says(node.run(sql), &["0A000", "DateStyle DMY"]);
@@ -88,7 +89,7 @@ fn with_the_day_first_no_text_of_the_session_is_read_otherwise() {
 fn with_the_day_first_the_types_decide_what_is_a_date() {
     let mut node = Loading::start("day date, written text");
     node.run("INSERT INTO t VALUES ('2026-01-04', '01/04/2026')");
-    node.run("CREATE VIEW old AS SELECT written, date '01/04/2026' AS fixed, written::date AS computed FROM t");
+    node.run("CREATE VIEW old AS SELECT written, date '01/04/2026' AS fixed, day::text::date AS computed FROM t");
     node.run("CREATE CAPTURE n AS SELECT count(*) FROM t WHERE day <= '01/04/2026' ALLOW (ALL)");
     node.run("CREATE VIEW asked AS SELECT * FROM what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$)");
     node.run("CREATE VIEW swept AS SELECT * FROM (SWEEP $d IN ('01/04/2026') SELECT day = $d FROM t) q");
@@ -103,7 +104,6 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
             "1.2.3|2026-01-04|2026-01-04",
         ),
         ("TABLE asked", "0"),
-        ("TABLE swept", "01/04/2026|t"),
         ("TABLE q.n", "0"),
         ("SELECT computed FROM (WHAT IF (DELETE FROM t) COMPARE TABLE counted) c", "2026-01-04"),
         ("ALTER CAPTURE n ALLOW (WHY NOT EXCEPT (day <= '01/04/2026')); TABLE n", "1"),
@@ -118,6 +118,7 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
         assert_eq!(node.run(sql), rows, "{sql}");
     }
     for sql in [
+        "TABLE swept",
         "SELECT CAST(written || ' ' || interval '8 hours' AS timestamp) FROM old",
         r"SELECT * FROM old WHERE fixed = ANY ('{01\,04\,2026}')",
         "SELECT to_date('01/04/2026' AT TIME ZONE ('UTC') || '', 'YYYY-MM-DD') FROM old",
@@ -133,9 +134,9 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
         "ALTER CAPTURE n ALLOW (DELETE FROM t WHERE day > '01/04/2026')",
         "ALTER TABLE t ALTER day SET DEFAULT '01/04/2026'",
         "ALTER TABLE t ADD later date DEFAULT CAST('01/04/' || '2026 ' || interval '1 hour' AS date)",
-        "CREATE SCENARIO v AS (UPDATE t SET day = CAST(written || ' ' || interval '8 hours' AS timestamp))",
-        "CREATE SCENARIO v AS (DELETE FROM t WHERE day = ANY (ARRAY[written]::date[]))",
-        "CREATE SCENARIO v AS (DELETE FROM t USING what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$) q)",
+        "CREATE SCENARIO v AS (UPDATE t SET day = CAST(written || ' ' || interval '8 hours' AS timestamp)); TABLE v.n",
+        "CREATE SCENARIO w AS (DELETE FROM t WHERE day = ANY (ARRAY[written]::date[])); TABLE w.n",
+        "CREATE SCENARIO x AS (DELETE FROM t USING what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$) q)",
         "SELECT ('01/04/' || '2026')::date FROM pg_database",
         "SELECT current_date = ANY ('{01/04/2026}') FROM pg_database",
     ] {
@@ -176,13 +177,14 @@ fn with_the_day_first_no_part_of_a_sweeps_text_becomes_a_date() {
         node.run("SET DateStyle = DMY");
         let sweep = |text| format!("WHAT IF (SCENARIO s) SWEEP $d IN (VALUES ('{text}')) TABLE c");
         assert_eq!(node.run(&sweep("2026-04-01")), "2026-04-01|0");
-        assert_says(node.run(&sweep("01/04/2026 to 02/04/2026")), &["0A000", "DateStyle DMY"]);
+        let ambiguous = if day.starts_with("split_part") { "01/04/2026 to 02/04/2026" } else { "01/04/2026" };
+        assert_says(node.run(&sweep(ambiguous)), &["0A000", "DateStyle DMY"]);
         let listed = |text| {
             format!("WHAT IF (SCENARIO s) SWEEP $d IN ('{text}'), $q IN ('Q2') SELECT count, $q AS label FROM c")
         };
         assert_eq!(node.run(&listed("2026-04-01")), "2026-04-01|Q2|0|Q2");
         assert_eq!(node.run(&listed("2026-04-01").replace("Q2", "18-25")), "2026-04-01|18-25|0|18-25");
-        assert_says(node.run(&listed("01/04/2026 to 02/04/2026")), &["0A000", "DateStyle DMY"]);
+        assert_says(node.run(&listed(ambiguous)), &["0A000", "DateStyle DMY"]);
     }
 }
 
@@ -199,16 +201,50 @@ fn with_the_day_first_no_parameter_of_a_capture_is_read_otherwise() {
         "CREATE SCENARIO s AS (SET $d = '01/04/2026'); CREATE SCENARIO swept AS (SET $d = $x); SET DateStyle = DMY",
     );
     assert_eq!(node.run("WHAT IF (SET $d = '2026-04-01'; SET $label = '1.2.3') TABLE c"), "2026-04-01|1.2.3");
-    for stored in ["TABLE v", "SELECT day FROM s.c", "WHAT IF (SCENARIO s) SELECT day FROM c"] {
-        assert_eq!(node.run(stored), "2026-01-04", "{stored}");
-    }
     for sql in [
+        "TABLE v",
+        "SELECT day FROM s.c",
+        "WHAT IF (SCENARIO s) SELECT day FROM c",
         "WHAT IF (SET $d = '01/04/2026') TABLE c",
         "WHAT IF (SET $d = (SELECT '01/04/2026')) TABLE c",
         "WHAT IF (SET $d = '01/04/2026') SELECT * FROM v, (WHAT IF () TABLE c) q",
         "SELECT * FROM v, what_if('c', $$SET $d = '02/04/2026'$$)",
         "SWEEP $d IN (VALUES ('2026-01-01'), ('01/04/2026')) TABLE c",
         "WHAT IF (SCENARIO swept) SWEEP $x IN (VALUES ('01/04/2026')) TABLE c",
+    ] {
+        let outcome = node.run(sql);
+        assert!(outcome.contains("0A000") && outcome.contains("DateStyle DMY"), "{sql}: {outcome}");
+    }
+}
+
+#[test]
+fn with_the_day_first_a_cast_refuses_an_ambiguous_value_wherever_it_is_written() {
+    let mut node = Loading::start("written text, version text");
+    node.run("INSERT INTO t VALUES ('2026-04-01', '1.2.3'); CREATE VIEW v AS SELECT written::date AS day FROM t");
+    node.run(
+        "CREATE CAPTURE c AS SELECT max(written)::date AS day, count(*) FILTER (WHERE version = $v) AS n FROM t
+         ALLOW (ALL; WHY NOT; SET $v text DEFAULT '')",
+    );
+    node.run("CREATE CAPTURE p AS SELECT $d::date AS day FROM t ALLOW (SET $d text DEFAULT '2026-01-01')");
+    node.run("CREATE SCENARIO s AS (DELETE FROM t WHERE written::date = ($x || '.2026')::date); SET DateStyle = DMY");
+    node.run("CREATE CAPTURE own AS TABLE v ALLOW (ALL)");
+    for sql in ["TABLE v", "TABLE own", "SELECT written::date FROM t", "REFRESH CAPTURE c; SELECT day FROM c"] {
+        assert_eq!(node.run(sql), "2026-04-01", "{sql}");
+    }
+    assert_eq!(node.run("WHAT IF (SET $v = '1.2.3') TABLE c"), "2026-04-01|1");
+    assert_eq!(node.run("WHAT IF (SCENARIO s) SWEEP $x IN ('04.04') SELECT count(*) FROM t"), "04.04|1");
+    let change = "UPDATE t SET written = '01/04/2026'";
+    for sql in [
+        "WHAT IF (SCENARIO s) SWEEP $x IN ('01.04') TABLE c",
+        "WHAT IF (SET $d = (SELECT '01/04/2026')) SELECT p.day FROM p, v",
+        "WHAT IF (DELETE FROM t; INSERT INTO t VALUES ('01/04/2026')) TABLE c",
+        "WHAT IF (UPDATE t SET written = $w) SWEEP $w IN ('2026-01-01', '2026-01-02', '01/04/2026') TABLE c",
+        &format!("WHAT IF ({change}) TABLE c"),
+        &format!("WHAT IF ({change}) TABLE own"),
+        &format!("SELECT * FROM why_not('c', $$day = '2026-01-04'$$, $${change}$$)"),
+        &format!("{change}; COMMIT; TABLE v"),
+        "REFRESH CAPTURE c",
+        "RESET DateStyle; REFRESH CAPTURE own",
     ] {
         let outcome = node.run(sql);
         assert!(outcome.contains("0A000") && outcome.contains("DateStyle DMY"), "{sql}: {outcome}");

@@ -58,6 +58,7 @@ mod rights;
 mod secrets;
 mod shuffle;
 mod sources;
+mod session_zones;
 mod time_zones;
 mod tpch;
 mod trace;

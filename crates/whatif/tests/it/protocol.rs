@@ -223,17 +223,23 @@ fn a_chained_block_has_the_modes_of_the_last() {
 }
 
 #[test]
-fn a_time_zone_at_the_start_is_refused_unless_jdbc_sends_it_unasked() {
+fn a_time_zone_at_the_start_is_honoured_or_refused() {
     let service = Service::start(WHATIF, 1).unwrap();
-    for (parameters, is_refused) in [
-        ("options\0-cTimeZone=Asia/Tokyo", true),
-        ("TimeZone\0Asia/Tokyo", true),
-        ("DateStyle\0ISO\0TimeZone\0Asia/Tokyo", false),
+    for (parameters, shown) in [
+        ("options\0-cTimeZone=Asia/Tokyo", Some("2026-02-01 08:30:00+09")),
+        ("timezone\0asia/tokyo", Some("2026-02-01 08:30:00+09")),
+        ("DateStyle\0ISO\0TimeZone\0Europe/Paris", Some("2026-02-01 00:30:00+01")),
+        ("DateStyle\0ISO\0TimeZone\0GMT-05:30", Some("2026-02-01 05:00:00+05:30")),
+        ("DateStyle\0ISO\0TimeZone\0Europe/Atlantis", None),
     ] {
         let mut raw = Raw { stream: TcpStream::connect(&service.addresses()[0]).unwrap(), key: vec![] };
         raw.send(&[packet(format!("\0\x03\0\0user\0whatif\0{parameters}\0\0").as_bytes())]);
         let last = std::iter::repeat_with(|| raw.read().unwrap().0).find(|tag| b"EZ".contains(tag));
-        assert_eq!(last == Some(b'E'), is_refused, "{parameters}");
+        assert_eq!(last == Some(b'E'), shown.is_none(), "{parameters}");
+        if let Some(shown) = shown {
+            let replies = raw.exchange(&[query("SELECT TIMESTAMPTZ '2026-01-31 23:30+00'")], b'Z');
+            crate::loading::assert_says(replies.concat(), &[shown]);
+        }
     }
 }
 
