@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1100 are mended, and 68 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1101 are mended, and 67 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -19,7 +19,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1100 are mended
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | wrong |
-| [A sweep computes with a whole `numeric` parameter as an integer](sweep_divides_a_whole_numeric_parameter_as_an_integer.md) | wrong |
 | [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Under `ALLOW (ALL)`, more forms of a hidden id let a grantee read one customer's fee](coarse_or_second_key_still_singles_out_a_customer.md) | security |
@@ -526,6 +525,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1100 are mended
 | [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
 | [A sweep over a range of keys gave hundreds of notices, and a statement's question repeated earlier ones](sweep_and_statements_question_repeat_notices.md) |  |
 | [A sweep described a parameter as an integer if one of its points was one](sweep_describes_a_parameter_by_its_one_whole_point.md) |  |
+| [A sweep computes with a whole `numeric` parameter as an integer](sweep_divides_a_whole_numeric_parameter_as_an_integer.md) | Such a sweep is bound once more. The type depends on all points: `$1 / $f` at the point 2 is a fraction if another point is 1.5. A cast says which is meant. |
 | [A sweep of many points gave no notice of a mistyped number](sweep_gives_no_notice_of_a_mistyped_number.md) | The scenario is bound once more for each of those. No validation query is run for them. |
 | [A sweep computed with a quoted time, and labelled the point without it](sweep_labels_a_quoted_time_as_a_date.md) |  |
 | [A sweep's point differed from its scenario, if a question read a capture and its table](sweep_point_differs_when_a_question_asks_a_capture.md) |  |

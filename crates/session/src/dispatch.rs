@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use capture::grain::Grain;
 use capture::{ask, build, explore, scenarios, why_not};
-use exact::{Code, Dates, Error, Result};
+use exact::{Code, Dates, Error, Result, Value, ZoneRules};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use language::{Binder, Command, Coordinate, CopyTo, Field, Recipient, Statement, WhatIf};
+use language::{Argument, Binder, Command, Coordinate, CopyTo, Field, Recipient, Statement, WhatIf};
 use load::{Copying, Loader, backup};
 use statement::{Call, ResultShape, Rows, Scope};
 use tables::Kind;
@@ -209,6 +209,13 @@ pub(crate) fn run_inside<'a>(
             key_rule: Default::default(),
             captured_by: call.has_captured_types.then_some(call),
         };
+        let has_untyped = || call.arguments.iter().any(|argument| matches!(argument, Argument::Untyped(_)));
+        let as_described = match statement.command {
+            Command::Explore { .. } if depth == 0 && has_untyped() => Some(with_described_types(call, resolver, statement).boxed().await?),
+            _ => None,
+        };
+        let call = as_described.as_deref().unwrap_or(call);
+        let resolver = Resolver { arguments: &call.arguments, ..resolver };
         let (resolved, names) = resolver.resolve(statement, depth).await?;
         let command = &resolved.statement().command;
         if call.settings.is_read_only() {
@@ -235,6 +242,33 @@ pub(crate) fn run_inside<'a>(
         }
     };
     running.boxed()
+}
+
+/// Gives each argument that the points of a sweep would read as different types the one that it is described with. It has that
+/// at all of them, whether or not the client has asked for the description.
+async fn with_described_types(call: &Call, resolver: Resolver<'_>, statement: &Statement) -> Result<Box<Call>> {
+    let pending = |given: &Argument| if let Argument::Untyped(_) = given { Argument::Pending(None) } else { given.clone() };
+    let pending = Vec::from_iter(call.arguments.iter().map(pending));
+    // A mistake is told by running it, once the rights have been checked.
+    let described = match describe(Resolver { arguments: &pending, ..resolver }, statement, 0).await {
+        Err(mistake) if mistake.code.may_depend_on_rows() || mistake.code.as_str().starts_with("42") || mistake.code == Code::UNDECLARED => {
+            Description::default()
+        }
+        described => described?,
+    };
+    let (mut arguments, mut zones_of_values) = (call.arguments.to_vec(), call.zones_of_values.clone());
+    for &place in &described.widened {
+        let Argument::Untyped(text) = &arguments[place] else { continue };
+        let of_members = described.arrays.get(&place);
+        let ty = *described.shared.get(&place).or(of_members).unwrap_or(&described.parameters[place]);
+        let (value, zones) = ZoneRules::consulted_by(|| match text {
+            _ if of_members.is_some() => Ok(Argument::Array(text.clone(), ty)),
+            Some(text) => call.dates.read(text, ty).map(|value| Argument::Typed(value, ty)),
+            None => Ok(Argument::Typed(Value::Null, ty)),
+        });
+        (arguments[place], zones_of_values) = (value?, zones_of_values.with(&zones));
+    }
+    Ok(Box::new(Call { arguments: arguments.into(), zones_of_values, ..call.clone() }))
 }
 
 async fn run_resolved(

@@ -39,10 +39,8 @@ pub struct Description {
     pub inferred: BTreeSet<usize>,
     /// Those to which the statements of its scenario give different types, each with one that holds all their values or members.
     pub shared: BTreeMap<usize, Type>,
-    /// The places of those that are integers at only some points of a sweep.
+    /// The places of those to which the points of a sweep would give different types.
     pub widened: BTreeSet<usize>,
-    /// The places of those that some point of a sweep reads as an `integer`.
-    pub narrow: BTreeSet<usize>,
     /// Absent if the statement returns no rows.
     pub fields: Option<Vec<Field>>,
 }
@@ -56,7 +54,6 @@ impl Description {
             inferred: binder.inferred_arguments(),
             shared: binder.shared_arguments(),
             widened: BTreeSet::new(),
-            narrow: BTreeSet::new(),
             fields: None,
         }
     }
@@ -66,10 +63,7 @@ impl Description {
         let widen = |own: &mut Type, other: Type| *own = own.common(other).unwrap_or(*own);
         for &place in &there.inferred {
             let [own, other] = [&*self, there].map(|it| *it.arrays.get(&place).unwrap_or(&it.parameters[place]));
-            if own != other && (own.is_integer() || other.is_integer()) {
-                self.widened.insert(place);
-                self.narrow.extend([own, other].contains(&Type::Int4).then_some(place));
-            }
+            self.widened.extend((own != other && own.common(other).is_some()).then_some(place));
             widen(&mut self.parameters[place], there.parameters[place]);
             if let Some((own, other)) = self.arrays.get_mut(&place).zip(there.arrays.get(&place)) {
                 widen(own, *other);

@@ -289,10 +289,7 @@ impl Connection {
             };
             let is_shared =
                 prepared.description.get().is_some_and(|(it, _)| it.description.shared.contains_key(&index));
-            let widened = prepared.description.get().filter(|(it, _)| it.description.widened.contains(&index));
-            let widened_oid = widened.map(|(described, _)| described_oid(described, index));
-            let is_narrow = widened.is_some_and(|(it, _)| it.description.narrow.contains(&index));
-            parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid, is_shared, widened_oid, is_narrow });
+            parameters.push(Parameter { bytes: bytes.as_deref(), is_binary, oid, is_shared });
         }
         let sent_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let dates = self.conversation.session.dates();

@@ -59,29 +59,18 @@ pub struct Parameter<'a> {
     pub oid: u32,
     /// Whether that type only carries it, and each statement of a scenario is to read it as its own.
     pub is_shared: bool,
-    /// The type that it was described with, if some points of a sweep would read it as an integer. A value that is none has this type at all.
-    pub widened_oid: Option<u32>,
-    /// Whether those points have no room for a `bigint`.
-    pub is_narrow: bool,
 }
 
 /// Their values, and about what those take.
 pub fn arguments(parameters: &[Parameter], dates: Dates) -> Result<(Vec<Argument>, usize)> {
     let mut arguments = Vec::with_capacity(parameters.len());
     let mut total_bytes = 0;
-    for &Parameter { bytes, is_binary, oid, is_shared, widened_oid, is_narrow } in parameters {
+    for &Parameter { bytes, is_binary, oid, is_shared } in parameters {
         governor::checkpoint();
-        let is_shared = is_shared || widened_oid.is_some();
         let argument = match argument(bytes, is_binary, oid, dates)? {
             Argument::Typed(value, ty) if is_shared => Argument::Untyped(dates.text_of(&value, ty)?),
             Argument::Array(text, _) if is_shared => Argument::Untyped(text),
             argument => argument,
-        };
-        let argument = match (&argument, widened_oid) {
-            (Argument::Untyped(Some(text)), Some(oid)) if !has_only_integers(text, is_narrow) => {
-                self::argument(Some(text.as_bytes()), false, oid, dates)?
-            }
-            _ => argument,
         };
         total_bytes += match &argument {
             Argument::Typed(Value::Numeric(number), _) => number.digits.bits().div_ceil(8) as usize,
@@ -92,13 +81,6 @@ pub fn arguments(parameters: &[Parameter], dates: Dates) -> Result<(Vec<Argument
         arguments.push(argument);
     }
     Ok((arguments, total_bytes))
-}
-
-/// Whether a number, or each in an array of them, is NULL or can be read as an integer of that width.
-fn has_only_integers(text: &str, is_narrow: bool) -> bool {
-    let ty = if is_narrow { Type::Int4 } else { Type::Int8 };
-    let mut members = text.split(['{', ',', '}', '"']).map(str::trim);
-    members.all(|it| it.is_empty() || it.eq_ignore_ascii_case("null") || Value::parse(it, ty).is_ok())
 }
 
 fn check_size(bytes: usize) -> Result<()> {

@@ -147,7 +147,32 @@ fn a_sweep_takes_the_fraction_that_it_has_described() {
     raw.exchange(&[parse("", "SWEEP $f IN (1, 0.9) SELECT 'n' || $1 / (2::bigint * $f) || '!'", &[]), sync()], b'Z');
     let messages =
         [bind("", "", true, &[Some(&twentieth)]), bind("", "", false, &[Some(b"5000000001")]), execute("", 0), sync()];
-    crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n2500000000!"]);
+    crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n2500000000.50000000!"]);
     raw.exchange(&[parse("", "SWEEP $f IN (0.9, 1) SELECT 'n' || $1 * $f || '!'", &[]), sync()], b'Z');
     crate::loading::assert_says(raw.exchange(&messages, b'Z').concat(), &["n4500000000.9!", "n5000000001!"]);
+}
+
+#[test]
+fn a_sweeps_parameter_has_its_described_type_at_every_point() {
+    const NUMERIC: u32 = 1700;
+    let service = bench::Service::start(crate::WHATIF, 1).unwrap();
+    let mut raw = Raw::connect(&service.addresses()[0]);
+    raw.exchange(&[query("CREATE TABLE t AS SELECT 0.0 AS fee")], b'Z');
+    let five = [1_i16, 0, 0, 0, 5].map(i16::to_be_bytes).concat();
+    for (sql, half) in [
+        ("SWEEP $f IN (1.5, 2) SELECT 'n' || ($1 / $f)::numeric(2,1) || '!'", "n2.5!"),
+        ("SWEEP $f IN (2, 1.5) SELECT 'n' || ($1 / $f)::numeric(2,1) || '!'", "n2.5!"),
+        ("WHAT IF (UPDATE t SET fee = $1 / $f) SWEEP $f IN (2, 1.5) SELECT 'n' || fee::numeric(2,1) || '!' FROM t", "n2.5!"),
+        ("SWEEP $f IN (2, 1) SELECT 'n' || ($1 / $f)::numeric(2,1) || '!'", "n2.0!"),
+    ] {
+        let is_numeric = service.connect(0).unwrap().parameter_types(sql).unwrap() == Some(vec![NUMERIC]);
+        assert_eq!(is_numeric, half == "n2.5!", "{sql}");
+        let values = [(false, &b"5"[..]), (true, if is_numeric { &five } else { &[0, 0, 0, 5] })];
+        // One that has a name is described before it is given its values.
+        for (name, (is_binary, value)) in ["", "named"].into_iter().cartesian_product(values) {
+            let running = [bind("", name, is_binary, &[Some(value)]), execute("", 0), sync()];
+            let replies = raw.exchange(&[&[close('S', name), parse(name, sql, &[])], &running[..]].concat(), b'Z');
+            crate::loading::assert_says(replies.concat(), &[half]);
+        }
+    }
 }
