@@ -35,3 +35,14 @@ What an order meets is followed by the plan's columns, and no longer by the tabl
 
 A test of a row by itself or of a joined row, as in `sum(fee) … WHERE id > 0`, cannot be told from `WHERE quantity < 24`. Nor can an id that the result shows or sums be told from an amount.
 Arithmetic on such a column finds a chosen row's part in the answer. [The manual](../docs/access.md#what-scenarios-can-still-reveal) says so, and the remedy is to list the columns that may be set.
+
+## Nothing is proved harmless
+
+The rule above still [leaked](bugs/order_by_a_hidden_id_singles_out_a_customer.md), and could not stop: `SELECT fee, id / 1000 … ORDER BY id LIMIT 1` has the plan of `SELECT name, seconds / 60 … ORDER BY seconds LIMIT 1`.
+No query tells an id from an amount. Only its owner can, so she now has to: without `SELECT` on a table, a scenario sets only the columns that a line lists, and inserts or deletes only where a line says so.
+That took out the search for hidden groups and orders, and all its exceptions for amounts.
+
+About a hundred lines stay, which find the keys of joins (`capture/src/exposure/keys.rs`), for two leaks that the new rule does not reach. Whoever may read `customers` but not `calls` could set a customer's id under `ALL`.
+And a line that names a join's key would let her compute with it. To have `ALL` count only for those who may read every table was weighed. It needs no keys for the first, but refuses the usual case: a price list that all may read, joined to calls that they may not.
+
+A line with a scope or a domain counts for nothing beside `ALL`, since a statement is admitted by whichever class fits, and `ALL`'s has no limits.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1101 are mended, and 67 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1104 are mended, and 64 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -21,10 +21,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1101 are mended
 | [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | wrong |
 | [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
-| [Under `ALLOW (ALL)`, more forms of a hidden id let a grantee read one customer's fee](coarse_or_second_key_still_singles_out_a_customer.md) | security |
 | [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
-| [A grantee may set an id that a capture takes a minimum of, and so read one customer's values](order_by_a_hidden_id_singles_out_a_customer.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [Every write waits for four or more nodes behind one firewall](every_write_waits_for_four_nodes_behind_one_firewall.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
@@ -45,7 +43,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1101 are mended
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
-| [Under `ALLOW (ALL)`, a grantee may not set a whole amount that a `*` hands to a window without an order](grantee_cannot_scale_an_amount_that_only_a_star_hands_to_a_window.md) | refused |
 | [A grantee is refused a declared statement on a table that the query does not read](grantee_is_refused_a_declared_statement_on_an_unread_table.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
 | [`INFER` refuses `22:00-05:00` for a `timestamptz`](infer_refuses_a_time_that_may_be_a_slot.md) | refused |
@@ -714,6 +711,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1101 are mended
 | [The audit line of a `BACKUP` lists no relations](backup_is_logged_without_relations.md) | The line is as long as the list of all names. |
 | [The error of a broken view gives its whole text to a user who has no privilege on it](broken_view_tells_anybody_its_text.md) |  |
 | [A clone passes its maker's `capture_budget`](clone_passes_the_capture_budget.md) |  |
+| [Under `ALLOW (ALL)`, more forms of a hidden id let a grantee read one customer's fee](coarse_or_second_key_still_singles_out_a_customer.md) | A capture that is granted without its tables needs a line for each change. |
 | [A reader of a view got the values that it hides from the bounds of her own copy](copy_of_a_view_shows_a_value_that_it_hides.md) | One more pass over each number that is stored. `DESCRIBE CAPTURE` scans each column that it describes. |
 | [A filtered count over a `LIMIT` or a rank singles out a customer](count_over_a_limit_or_rank_singles_out_a_customer.md) |  |
 | [Other users of the machine can read the data folder](data_folder_is_readable_by_all.md) | A backup must run as the folder's owner. |
@@ -750,6 +748,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1101 are mended
 | [Values that version 0.2 quoted in a failure stayed in a lone node's `catalog.redb` after `PURGE`](old_failure_texts_stay_in_the_lone_catalog.md) | That purge makes a few more syncs, during which the catalog waits, and needs room for a second copy of it. |
 | [A user of version 0.2 who is named `pg_write_all_data` may change every table after the upgrade](old_user_named_like_a_predefined_role_has_its_rights.md) | She needs a new account under another name. |
 | [One file that could not be removed kept others on a retired node's disk](one_bad_file_keeps_a_retiring_nodes_store_full.md) |  |
+| [A grantee may set an id that a capture takes a minimum of, and so read one customer's values](order_by_a_hidden_id_singles_out_a_customer.md) | A capture that is granted without its tables needs a line for each change. |
 | [A `PURGE` whose node dies is never finished if the controller's disk is full](orphaned_purge_gives_up_for_one_full_disk.md) | Those takeovers count towards the eight after which a purge that kills its nodes is given up. |
 | [A purge whose node has died is given up if the disks are nearly full](orphaned_purge_gives_up_on_a_nearly_full_disk.md) | A capture that will never fit stays pending until it is dropped. Its tries take at most a quarter of the time. |
 | [A `PURGE` whose node died stayed half done while the controller was of an earlier version](orphaned_purge_waits_for_an_old_controller.md) | A new topic of broadcast, which earlier versions decline. While a purge waits, each node asks every other once in 5 s. |
@@ -1023,6 +1022,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1101 are mended
 | [A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`](grant_fails_a_running_refresh.md) |  |
 | [A `GRANT` is refused whole if its sender may pass on only a part](grant_is_refused_whole_for_one_privilege.md) |  |
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | None. Overlapping bands with different factors are still refused, since the choice among them goes by the hidden value. |
+| [Under `ALLOW (ALL)`, a grantee may not set a whole amount that a `*` hands to a window without an order](grantee_cannot_scale_an_amount_that_only_a_star_hands_to_a_window.md) | A capture that is granted without its tables needs a line for each change. |
 | [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`](grantor_cannot_say_all.md) |  |
 | [Under `ALLOW (ALL)`, a grantee may not scale a `numeric` that both ranks and groups rows](grouping_by_a_numeric_price_takes_it_from_a_grantee.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |

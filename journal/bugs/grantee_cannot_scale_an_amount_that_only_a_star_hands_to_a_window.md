@@ -1,6 +1,6 @@
 # Under `ALLOW (ALL)`, a grantee may not set a whole amount that a `*` hands to a window without an order
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes to purges, grants and dates
 
@@ -8,8 +8,8 @@ Found by: a tester (a model) of the fixes to purges, grants and dates
 
 **Cause.** `is_inherited_id` (`capture/src/exposure/hidden_keys.rs`) takes every such column that breaks ties for an id.
 
-**Fix.** None was tried. [The fix that caused it](coarse_or_second_key_still_singles_out_a_customer.md) stays, since it closes a leak. The owner can add a line that names the column.
+**Fix.** The promise is withdrawn, and under `ALL` alone she is still refused. [Without `SELECT` on a table, a scenario changes only what a line names](../what-makes-a-key.md#nothing-is-proved-harmless). With such a line she may scale the amount, whatever the query does with it.
 
-**Test.** `bugs/open/refused/grantee_cannot_scale_an_amount_that_only_a_star_hands_to_a_window.py`.
+**Test.** `rights::a_price_that_ranks_and_groups_rows_is_scaled_whatever_its_type`.
 
-**Cost.** None.
+**Cost.** A capture that is granted without its tables needs a line for each change.

@@ -49,7 +49,7 @@ pub use query::{FEEDS_NOTHING, Field, Query, Recipient, feeding_nothing};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use rights::{Annotate, Granted, MembershipChange, Object, PUBLIC, Privilege, PrivilegeChange};
 pub use scenario::{BoundChange, BoundMerge, Change, Edit, Effect, JoinedChange, Scenario};
-pub use statement::{
+pub use statement::{Named, 
     AlterCapture, Attribution, CloneCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario,
     CreateTable, CreateView, CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind,
     Layout, Reload, Statement, Transaction, TransactionMode, UserAction, UserChange,

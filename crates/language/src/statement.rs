@@ -7,7 +7,7 @@ use exact::{Error, Expr, Result};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::syntax::{Allow, quote_relation};
+use crate::syntax::{ActionLine, DomainLine, Allow, quote_relation};
 use crate::{AlterTable, Axis, Condition, CreateTableAs, Insert, Name, Select, Step, Table, WhatIf};
 
 #[derive(Clone, Debug)]
@@ -519,6 +519,15 @@ impl Command {
     }
 }
 
+/// What a line of `ALLOW` can name in a table.
+#[derive(Clone, Copy)]
+pub enum Named<'a> {
+    /// One that is set.
+    Column(&'a str),
+    Deletion,
+    Insertion,
+}
+
 impl CreateCapture {
     /// A statement that makes the same capture.
     pub fn definition(&self) -> String {
@@ -578,14 +587,24 @@ impl CreateCapture {
         )
     }
 
-    /// Whether a line lists this column of the table in its `SET`, or without a column, is an `INSERT INTO` it. `ALL` and `SET *` name nothing.
-    pub fn names(&self, table: &str, column: Option<&str>) -> bool {
-        use crate::syntax::ActionLine::{Insert, Update};
-        self.allow.classes.iter().filter(|line| line.table.text == table).any(|line| match (&line.action, column) {
-            (Update(set), Some(column)) => set.iter().any(|(name, _)| name.text == column),
-            (Insert, None) => true,
-            _ => false,
-        })
+    /// Whether `ALL` or a `SET *` is among its lines for this table.
+    pub fn has_wholesale_line(&self, table: &str) -> bool {
+        let mut lines = self.allow.classes.iter().filter(|line| line.table.text == table);
+        self.allow.all || lines.any(|line| matches!(line.action, ActionLine::UpdateAll))
+    }
+
+    /// Whether one of those allows a change, and no line names it. One with a scope or a domain does not, since they lift its limits.
+    pub fn allows_only_wholesale(&self, table: &str, change: Named) -> bool {
+        let is_wholesale = if let Named::Column(_) = change { self.has_wholesale_line(table) } else { self.allow.all };
+        let mut lines = self.allow.classes.iter().filter(|line| line.table.text == table && line.scope.is_none());
+        is_wholesale
+            && !lines.any(|line| match (&line.action, change) {
+                (ActionLine::Update(set), Named::Column(column)) => {
+                    set.iter().any(|(name, domain)| name.text == column && matches!(domain, DomainLine::Any))
+                }
+                (ActionLine::Delete, Named::Deletion) | (ActionLine::Insert, Named::Insertion) => true,
+                _ => false,
+            })
     }
 
     /// The names in its `SCENARIO` lines, which have to give way to the lines that they need before it is bound.

@@ -5,25 +5,21 @@
 //! a column into the answer. So it may read just those columns, and compute with the value that it replaces.
 //! Not if that is a join's key: after `SET id = (id - 7) * 1000000 + 7` only one row has a partner.
 //!
-//! To set a key, or to insert a row, also picks the rows that are then joined: `SET id = 7` leaves only the calls of customer 7.
-//! `SET plan_id = 7` is the same statement, and only the owner can tell the two apart. So that too takes a line which names it.
-//!
-//! **A column is a key if its value in one row bears on another row, unless that is proved harmless.** Rows meet in two ways: an
-//! expression has values of several (`links.rs`), or an operator puts them together or in order (`hidden_keys.rs`).
+//! To set a column, or to insert a row, picks rows as well: `SET id = 7` leaves only the calls of customer 7, or puts him first under
+//! a `LIMIT`. `SET plan_id = 7` is the same statement, and only the owner can tell the two apart. So **such an asker may change only what
+//! a line names,** and `ALL` and `SET *` name nothing. Nor do they let her join a table that she may read to rows that she may not (`keys.rs`).
 
-mod hidden_keys;
-mod lineage;
-mod links;
-mod uses;
+mod keys;
 
 use std::collections::BTreeSet;
 
 use exact::{Code, Error, Expr, Function, Result};
-use language::{Action, Change, CreateCapture, Declaration, Edit, quote, quote_relation};
+use itertools::Itertools;
+use language::{Action, Change, CreateCapture, Declaration, Edit, Named, quote, quote_relation};
 use statement::Call;
 use tables::Entry;
 
-use self::links::{Link, links};
+use self::keys::{Link, links};
 use crate::stored::Capture;
 
 /// Fails if one of the changes picks rows more finely than the user may.
@@ -32,6 +28,7 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
         return Ok(());
     }
     let (declaration, links) = (&capture.declaration, links(capture.query()));
+    let written = definition_of(entry)?;
     for change in changes {
         let refusal = |denied: Error, column: &str, hint: String| match denied.code {
             Code::NOT_PERMITTED => {
@@ -49,31 +46,41 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
             );
             return Err(refusal(denied, column, hint));
         }
-        for Link { own: (table, position), other, is_amount, is_last_order, .. } in
-            Vec::from_iter(links.iter().filter(|it| it.own.0 == change.table))
-        {
-            let key = match &change.edit {
-                Edit::Update { set, .. } if !is_amount && set.iter().any(|(at, _)| at == position) => {
-                    Some(declaration.tables[*table].columns[*position].name.as_str())
-                }
-                Edit::Insert { .. } if !is_last_order => None,
-                _ => continue,
-            };
-            if let Some(column) = first_without_by(declaration, other.0, vec![other.1])
-                && let Err(denied) = call.check_shows_rows(entry, other.0).await
-                && !CreateCapture::parse(&entry.origin().expect("it is a capture").over_tables)?.names(table, key)
-            {
-                let table = quote_relation(table);
-                let line =
-                    key.map_or(format!("INSERT INTO {table}"), |key| format!("UPDATE {table} SET {}", quote(key)));
-                let hint = format!(
-                    "ALL and SET * do not let you choose the key of a join, or of a group or an order that is not shown. The capture's owner can add {line}."
-                );
-                return Err(refusal(denied, column, hint));
+        let joined = |position: Option<usize>| {
+            let own = links.iter().filter(move |it| it.own.0 == change.table && position.is_none_or(|at| at == it.own.1));
+            let finer = |it: &Link| first_without_by(declaration, it.other.0, vec![it.other.1]).is_some();
+            Vec::from_iter(own.filter(|it| finer(it)).map(|it| it.other.0))
+        };
+        let (table, columns) = (quote_relation(&change.table), &declaration.tables[&change.table].columns);
+        let needs = match &change.edit {
+            Edit::Update { set, .. } => Vec::from_iter(set.iter().map(|(at, _)| {
+                let name = &columns[*at].name;
+                (Named::Column(name), format!("UPDATE {table} SET {}", quote(name)), joined(Some(*at)))
+            })),
+            Edit::Delete { .. } => vec![(Named::Deletion, format!("DELETE FROM {table}"), vec![])],
+            Edit::Insert { .. } => vec![(Named::Insertion, format!("INSERT INTO {table}"), joined(None))],
+        };
+        for (named, line, joined) in needs {
+            let is_unnamed = written.allows_only_wholesale(&change.table, named);
+            for picked in [change.table.as_str()].into_iter().chain(joined).filter(|_| is_unnamed) {
+                call.check_shows_rows(entry, picked).await.map_err(|denied| {
+                    if denied.code != Code::NOT_PERMITTED {
+                        return denied;
+                    }
+                    let message = format!("{}, and no line of ALLOW names this change", denied.message);
+                    let hint = format!(
+                        "Without SELECT on it, ALL and SET * do not count, nor a line whose limits they lift. The capture's owner can add {line}."
+                    );
+                    Error::new(denied.code, message).with_hint(hint).at(change.position)
+                })?;
             }
         }
     }
     Ok(())
+}
+
+fn definition_of(entry: &Entry) -> Result<CreateCapture> {
+    CreateCapture::parse(&entry.origin().expect("it is a capture").over_tables)
 }
 
 /// The first of the table's columns at these positions that no `BY` names.
@@ -145,20 +152,25 @@ fn reads(expr: &Expr, position: usize) -> bool {
     expr.contains(&|part| matches!(part, Expr::Column(column) if column.id as usize == position))
 }
 
-/// A capture's lines that insert or that set a join's key, each with a table whose rows that can single out.
-pub fn lines_that_join(entry: &Entry) -> Result<Vec<(&str, &str)>> {
+/// What whoever grants a capture should be told, if the grantee may not read the table beside it.
+pub fn warnings(entry: &Entry) -> Result<Vec<(&str, String)>> {
     let Some(capture) = Capture::of(entry)? else { return Ok(vec![]) };
-    let (written, mut lines) = (CreateCapture::parse(&entry.origin().expect("it is a capture").over_tables)?, vec![]);
-    for Link { own: (table, position), other, is_amount, is_last_order, .. } in links(capture.query()) {
-        let key = &capture.declaration.tables[table].columns[position].name;
-        for class in capture.declaration.classes.iter().filter(|class| class.table == table) {
-            let is_insert = class.action == Action::Insert;
-            if ((is_insert && !is_last_order) || (!is_insert && !is_amount && class.settable().contains(&position)))
-                && written.names(table, (!is_insert).then_some(key))
-            {
-                lines.push((class.text.as_str(), other.0));
-            }
-        }
+    let (declaration, name, written) = (&capture.declaration, &entry.table.name, definition_of(entry)?);
+    let wholesale = declaration.tables.keys().filter(|table| written.has_wholesale_line(table));
+    let advice = format!("so ALL and SET * in {name} let them change nothing in it: that takes a line which names the change");
+    let mut warnings = Vec::from_iter(wholesale.map(|table| (table.as_str(), advice.clone())));
+    let links = links(capture.query());
+    for class in declaration.classes.iter().filter(|class| !class.is_combination) {
+        let (table, is_insert) = (class.table.as_str(), class.action == Action::Insert);
+        let is_named = |position: usize| {
+            let column = Named::Column(&declaration.tables[table].columns[position].name);
+            (is_insert || class.settable().contains(&position))
+                && !written.allows_only_wholesale(table, if is_insert { Named::Insertion } else { column })
+        };
+        let joined = links.iter().filter(|link| link.own.0 == table && is_named(link.own.1)).map(|link| link.other.0);
+        let warning = format!("but under \"{}\" can have {name} join just a few of its rows", class.text);
+        let picked = joined.chain((is_insert && is_named(0)).then_some(table));
+        warnings.extend(picked.map(|table| (table, warning.clone())));
     }
-    Ok(lines)
+    Ok(warnings.into_iter().unique().collect())
 }

@@ -217,16 +217,12 @@ impl Granting<'_> {
 
     /// Tells whoever grants a capture what that gives away of tables that the grantees may not read.
     async fn warn_of_joins(&self, entry: &Entry) -> Result<()> {
-        let lines = if self.change.is_revoke { vec![] } else { capture::exposure::lines_that_join(entry)? };
+        let warnings = if self.change.is_revoke { vec![] } else { capture::exposure::warnings(entry)? };
         for grantee in &self.grantees {
             let asking = self.call.asking_for(grantee.clone().unwrap_or_else(|| User::new(PUBLIC, Role::Analyst)));
-            for (line, table) in &lines {
+            for (table, warning) in &warnings {
                 if !asking.may_tell_of_rows(entry, table).await {
-                    self.call.notice(format!(
-                        "{} may not read {table}, but under \"{line}\" can have {} join just a few of its rows",
-                        asking.user.name, entry.table.name
-                    ));
-                    break;
+                    self.call.notice(format!("{} may not read {table}, {warning}", asking.user.name));
                 }
             }
         }

@@ -413,7 +413,7 @@ fn a_capture_that_allows_all_lets_nobody_single_out_a_row() {
         .execute(
             "CREATE TABLE calls AS SELECT id::bigint AS caller, id * 10 AS seconds FROM customers;
              CREATE CAPTURE talk AS SELECT sum(seconds) FROM calls JOIN customers ON id = caller
-               ALLOW (ALL; DELETE FROM customers BY (region));
+               ALLOW (ALL; UPDATE calls SET seconds; UPDATE customers SET id; DELETE FROM customers BY (region));
              GRANT SELECT ON talk TO ann",
         )
         .unwrap();
@@ -456,7 +456,7 @@ fn a_joins_key_is_chosen_only_under_a_line_that_names_it() {
         "calls JOIN customers ON id = caller",
     ] {
         admin
-            .execute(&format!("CREATE OR REPLACE CAPTURE talk AS SELECT max(seconds) FROM {from} ALLOW (ALL)"))
+            .execute(&format!("CREATE OR REPLACE CAPTURE talk AS SELECT max(seconds) FROM {from} ALLOW (ALL; UPDATE calls SET seconds; DELETE FROM customers)"))
             .unwrap();
         admin.execute("GRANT SELECT ON talk TO PUBLIC").unwrap();
         assert_eq!(value(&mut ann, "WHAT IF (UPDATE calls SET seconds = seconds * 2) TABLE talk"), "60", "{from}");
@@ -521,28 +521,28 @@ fn a_capture_without_an_owner_gives_new_rows_only_to_those_who_may_read_them() {
 }
 
 #[test]
-fn the_key_of_a_group_that_is_not_shown_is_chosen_only_under_a_line_that_names_it() {
+fn the_key_of_a_group_is_chosen_only_under_a_line_that_names_it() {
     let Company { mut admin, mut ann, service: _service, .. } = company(1);
     let of_each = "SELECT id, region, sum(spent) AS bill FROM customers GROUP BY 1, 2";
-    for (query, is_hidden) in [
-        (format!("SELECT max(bill) FROM ({of_each}) b"), true),
-        (format!("SELECT id % 2, max(bill), count(id) FROM ({of_each}) b GROUP BY 1"), true),
-        (format!("{of_each} ORDER BY 3 DESC LIMIT 1"), true),
-        (format!("{of_each} HAVING sum(spent) > 1000"), true),
-        ("SELECT sum(spent) FROM customers GROUP BY id".into(), true),
-        ("SELECT max(bill) FROM (SELECT sum(spent) OVER (PARTITION BY id) AS bill FROM customers) b".into(), true),
-        ("SELECT count(DISTINCT id) FROM customers".into(), true),
-        (format!("{of_each} ORDER BY 3"), false),
-        ("SELECT id, region, sum(spent) FROM customers WHERE spent > 0 GROUP BY ROLLUP (id, region)".into(), false),
-        ("SELECT id, percentile_disc(0.5) WITHIN GROUP (ORDER BY spent) FROM customers GROUP BY 1".into(), false),
-        ("SELECT id, sum(spent) / (SELECT sum(spent) FROM customers) FROM customers GROUP BY 1".into(), false),
+    for query in [
+        format!("SELECT max(bill) FROM ({of_each}) b"),
+        format!("SELECT id % 2, max(bill), count(id) FROM ({of_each}) b GROUP BY 1"),
+        format!("{of_each} ORDER BY 3 DESC LIMIT 1"),
+        format!("{of_each} HAVING sum(spent) > 1000"),
+        "SELECT sum(spent) FROM customers GROUP BY id".into(),
+        "SELECT max(bill) FROM (SELECT sum(spent) OVER (PARTITION BY id) AS bill FROM customers) b".into(),
+        "SELECT count(DISTINCT id) FROM customers".into(),
+        format!("{of_each} ORDER BY 3"),
+        "SELECT id, region, sum(spent) FROM customers WHERE spent > 0 GROUP BY ROLLUP (id, region)".into(),
+        "SELECT id, percentile_disc(0.5) WITHIN GROUP (ORDER BY spent) FROM customers GROUP BY 1".into(),
+        "SELECT id, sum(spent) / (SELECT sum(spent) FROM customers) FROM customers GROUP BY 1".into(),
     ] {
         admin
-            .execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann"))
+            .execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL; UPDATE customers SET spent); GRANT SELECT ON c TO ann"))
             .unwrap();
         for statement in ["INSERT INTO customers VALUES (2, 'x', 'south', 9000)", "UPDATE customers SET id = 2"] {
             let code = ann.run(&format!("WHAT IF ({statement}) TABLE c")).unwrap().err().map(|failure| failure.code);
-            assert_eq!(code.as_deref(), is_hidden.then_some("42501"), "{statement} on {query}");
+            assert_eq!(code.as_deref(), Some("42501"), "{statement} on {query}");
         }
         ann.execute("WHAT IF (UPDATE customers SET spent = spent * 2) TABLE c").unwrap();
     }
@@ -574,7 +574,7 @@ fn a_hidden_group_is_not_chosen_by_a_fraction_or_by_a_windows_order() {
     let outcomes = [("f", "FROM t GROUP BY f"), ("d", "FROM t GROUP BY d"), ("n", "OVER (ORDER BY n, fee) FROM t")]
         .map(|(key, rest)| {
             let capture =
-                format!("CREATE CAPTURE {key} AS SELECT max(sum) FROM (SELECT sum(fee) {rest}) b ALLOW (ALL)");
+                format!("CREATE CAPTURE {key} AS SELECT max(sum) FROM (SELECT sum(fee) {rest}) b ALLOW (ALL; UPDATE t SET fee)");
             admin.execute(&format!("{capture}; GRANT SELECT ON {key} TO ann")).unwrap();
             ["INSERT INTO t VALUES (1, 1, 1, 900)", &format!("UPDATE t SET {key} = 2"), "UPDATE t SET fee = fee * 2"]
                 .map(|step| {
@@ -585,7 +585,7 @@ fn a_hidden_group_is_not_chosen_by_a_fraction_or_by_a_windows_order() {
 }
 
 #[test]
-fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
+fn whatever_the_query_all_lets_a_grantee_change_nothing() {
     let Company { mut admin, mut ann, service: _service, .. } = company(1);
     admin
         .execute("CREATE TABLE t (id integer, region text, fee numeric(6,2), minutes integer, f float8, d numeric)")
@@ -599,86 +599,89 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
     let least = "(SELECT *, min(id) OVER () AS m FROM t) w";
     let first = "(SELECT id, region, minutes FROM t ORDER BY id LIMIT 1) w";
     let mut faults = vec![];
-    // Which are refused of an insertion, a new id and a scaled fee.
-    for (query, refused) in [
-        (weighted("row_number() OVER (ORDER BY id)"), "insert id"),
-        (weighted("(coalesce(lead(id) OVER (ORDER BY id), 40) - id)"), "insert id"),
-        (weighted("count(*) OVER (ORDER BY id RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING)"), "insert id"),
-        (format!("SELECT sum(fee) FROM {} WHERE r = 2", ranked("id")), "insert id"),
-        (format!("SELECT r % 2, sum(fee) FROM {} GROUP BY 1", ranked("id")), "insert id"),
-        (format!("SELECT fee, r FROM {}", ranked("id")), "insert id"),
-        ("SELECT fee FROM t ORDER BY id LIMIT 2".into(), "insert id"),
-        ("SELECT sum(fee), sum(minutes) FROM (SELECT * FROM t ORDER BY id OFFSET 1) w".into(), "insert id"),
-        ("SELECT sum(CASE WHEN a.id < b.id THEN a.fee END) FROM t a, t b".into(), "insert id"),
-        ("SELECT id % 2, sum(fee) FROM t GROUP BY id".into(), "insert id"),
-        ("SELECT count(id), sum(fee) FROM t GROUP BY id".into(), "insert id"),
-        ("SELECT region, fee FROM t ORDER BY fee DESC LIMIT 2".into(), "insert"),
-        ("SELECT region FROM t GROUP BY 1 ORDER BY sum(fee * minutes) LIMIT 1".into(), "insert"),
-        (format!("SELECT r <= 2, sum(fee), sum(minutes) FROM {} GROUP BY 1", ranked("fee")), "insert"),
-        (format!("SELECT sum(fee * r) FROM {}", ranked("fee")), ""),
-        (format!("SELECT id, fee * r FROM {}", ranked("id")), ""),
-        ("SELECT sum(fee) FROM (SELECT fee FROM t ORDER BY fee LIMIT 2) w".into(), ""),
-        ("SELECT region, sum(fee), rank() OVER (ORDER BY sum(fee)) FROM t GROUP BY 1".into(), ""),
-        ("SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee), sum(minutes) FROM t GROUP BY 1".into(), ""),
-        ("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY fee), percentile_disc(0.5) WITHIN GROUP (ORDER BY d) FROM t".into(), ""),
-        ("SELECT coalesce(upper(region), 'all'), 'no. ' || id, sum(fee) FROM t GROUP BY ROLLUP (region, id)".into(), ""),
-        ("SELECT f, d, sum(fee), sum(sum(fee)) OVER (PARTITION BY f > 1 ORDER BY d) FROM t GROUP BY 1, 2".into(), ""),
-        ("SELECT DISTINCT f, d, id FROM t".into(), ""),
-        ("SELECT CASE WHEN grouping(id) = 1 THEN 0 ELSE id END, sum(fee) FROM t GROUP BY ROLLUP (id)".into(), ""),
-        ("SELECT CASE WHEN count(*) > 5 THEN id END, sum(fee) FROM t GROUP BY id".into(), "insert id"),
-        ("SELECT count(*) FROM (SELECT id, minutes FROM t ORDER BY id LIMIT 1) w WHERE minutes > 1".into(), "insert id"),
-        (format!("SELECT count(*) FROM {} WHERE r = 1 AND minutes > 1", ranked("id")), "insert id"),
-        (format!("SELECT min(r) FROM {} WHERE minutes > 1", ranked("id")), "insert id"),
-        ("SELECT sum(fee) FILTER (WHERE id >= m) FROM (SELECT *, max(id) OVER () AS m FROM t) w".into(), "insert id"),
-        ("SELECT sum(CASE WHEN id > (SELECT avg(id) FROM t) THEN fee END) FROM t".into(), "insert id"),
-        ("SELECT sum(CASE WHEN fee > (SELECT avg(fee) FROM t) THEN fee END) FROM t".into(), "insert"),
-        ("SELECT sum(fee), mode() WITHIN GROUP (ORDER BY fee), count(DISTINCT id) FROM t".into(), "insert id"),
-        ("SELECT sum(fee) FROM t WHERE id IS NOT DISTINCT FROM (SELECT min(id) FROM t)".into(), "insert id"),
-        (format!("SELECT region, count(nullif(id, m)) FROM {least} GROUP BY 1"), "insert id"),
-        (format!("SELECT sum(fee) FROM {least}, generate_series(id, m)"), "insert id"),
-        (format!("SELECT sum(fee) FILTER (WHERE k <= m) FROM (SELECT *, coalesce(id, m) AS k FROM {least}) x"), "insert id"),
-        ("SELECT sum(fee) FROM (SELECT fee, row_number() OVER () AS n FROM (TABLE t ORDER BY id) s) w WHERE n = 1".into(), "insert id"),
-        (format!("SELECT id / 1000, sum(fee) FILTER (WHERE r = 1) FROM {} GROUP BY 1", ranked("id")), "insert id"),
-        (format!("SELECT region, min(r) FROM {} GROUP BY 1", ranked("id")), "insert id"),
-        (format!("SELECT r FROM {} ORDER BY minutes", ranked("id")), "insert id"),
-        (format!("SELECT sum(r * s) FROM (SELECT r, rank() OVER (ORDER BY d) AS s FROM {}) x", ranked("id")), "insert id"),
-        (format!("SELECT sum(fee) FROM {}", tested("id - min(id) OVER ()")), "insert id"),
-        (format!("SELECT sum(fee) FROM {}", tested("id - (SELECT min(id) FROM t)")), "insert id"),
-        (format!("SELECT sum(fee) FROM {}", tested("id * (SELECT 1 / avg(id) FROM t)")), "insert id"),
-        (format!("SELECT sum(fee) FROM {}", tested("id + (SELECT -min(minutes) FROM t)")), "insert id"),
-        (format!("SELECT sum(fee), sum(d) FROM {}", tested("fee - avg(fee) OVER ()")), "insert"),
-        (format!("SELECT count(*) FROM {}", tested("fee - fee * (SELECT max(d) FROM t)")), ""),
-        (format!("SELECT count(*) FROM {}", tested("fee + (SELECT max(d) FROM t)")), ""),
-        ("SELECT sum(fee) FILTER (WHERE id <= m), min(m) FROM (SELECT *, min(id) OVER () AS m FROM t) w".into(), "insert id"),
-        (format!("SELECT min(id), sum(minutes) FROM {first}"), "insert id"),
-        (format!("SELECT count(*) FROM {first}, generate_series(1, minutes)"), "insert id"),
-        (format!("SELECT count(*) FROM (SELECT region FROM {first} INTERSECT SELECT 'n') x"), "insert id"),
-        ("SELECT x FROM (SELECT id, 1 AS x FROM t WHERE d > 1 UNION ALL SELECT id, 0 FROM t WHERE d <= 1) u ORDER BY id LIMIT 1".into(), "insert id"),
-        ("SELECT region, max(fee) FROM t GROUP BY 1 ORDER BY 2 LIMIT 1".into(), "insert"),
-        ("SELECT region, percentile_disc(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY 1 ORDER BY 2 LIMIT 1".into(), "insert"),
-        ("SELECT max(fee), sum(minutes) FROM (SELECT fee, minutes FROM t ORDER BY minutes LIMIT 2) w".into(), "insert fee"),
-        (format!("SELECT count(*) FROM {}", tested("fee - avg(fee) OVER ()")), ""),
-        ("SELECT count(*) FROM (SELECT fee - spent AS x FROM t JOIN customers USING (id)) w WHERE x < 1".into(), "insert id"),
-        ("SELECT sum(fee) FROM (SELECT t.id - c.id AS x, fee FROM t, customers c) w WHERE x = 0".into(), "insert id"),
-        ("SELECT region, sum(fee) / nullif(sum(sum(fee)) OVER (), 0) FROM t GROUP BY 1".into(), ""),
-        ("SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY ROLLUP (1)".into(), "insert"),
-        ("SELECT sum(fee) FROM (SELECT fee, row_number() OVER () AS n FROM (TABLE t ORDER BY region, id) s) w WHERE n = 1".into(), "insert id"),
-        (format!("SELECT sum(fee) FROM (SELECT *, coalesce(id, m) AS k FROM {least}) x WHERE k IS NOT DISTINCT FROM m"), "insert id"),
-        (format!("SELECT trunc(id::numeric / 1000), sum(fee) FILTER (WHERE r = 1) FROM {} GROUP BY 1", ranked("id")), "insert id"),
-        ("SELECT sum(fee) FROM (SELECT fee, row_number() OVER () AS n FROM (TABLE t ORDER BY fee) s) w WHERE n = 1".into(), ""),
-        ("SELECT fee, (fee > avg(fee) OVER ()) IS TRUE FROM t".into(), "insert"),
-        ("SELECT region, sum(fee) FROM t GROUP BY 1 ORDER BY min(id)".into(), "id"),
-        ("SELECT region, count(id) FROM t GROUP BY 1 ORDER BY 2, max(id)".into(), "id"),
-        ("SELECT fee FROM t ORDER BY region, id".into(), "id"),
-        ("SELECT id, fee FROM t ORDER BY id".into(), ""),
-        ("SELECT id / 20, sum(fee) FROM t GROUP BY 1 ORDER BY min(id)".into(), ""),
-        ("SELECT region FROM t GROUP BY 1 ORDER BY max(fee), avg(id)".into(), ""),
-        ("SELECT region FROM t ORDER BY fee * id".into(), ""),
+    for query in [
+        weighted("row_number() OVER (ORDER BY id)"),
+        weighted("(coalesce(lead(id) OVER (ORDER BY id), 40) - id)"),
+        weighted("count(*) OVER (ORDER BY id RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING)"),
+        format!("SELECT sum(fee) FROM {} WHERE r = 2", ranked("id")),
+        format!("SELECT r % 2, sum(fee) FROM {} GROUP BY 1", ranked("id")),
+        format!("SELECT fee, r FROM {}", ranked("id")),
+        "SELECT fee FROM t ORDER BY id LIMIT 2".into(),
+        "SELECT sum(fee), sum(minutes) FROM (SELECT * FROM t ORDER BY id OFFSET 1) w".into(),
+        "SELECT sum(CASE WHEN a.id < b.id THEN a.fee END) FROM t a, t b".into(),
+        "SELECT id % 2, sum(fee) FROM t GROUP BY id".into(),
+        "SELECT count(id), sum(fee) FROM t GROUP BY id".into(),
+        "SELECT region, fee FROM t ORDER BY fee DESC LIMIT 2".into(),
+        "SELECT region FROM t GROUP BY 1 ORDER BY sum(fee * minutes) LIMIT 1".into(),
+        format!("SELECT r <= 2, sum(fee), sum(minutes) FROM {} GROUP BY 1", ranked("fee")),
+        format!("SELECT sum(fee * r) FROM {}", ranked("fee")),
+        format!("SELECT id, fee * r FROM {}", ranked("id")),
+        "SELECT sum(fee) FROM (SELECT fee FROM t ORDER BY fee LIMIT 2) w".into(),
+        "SELECT region, sum(fee), rank() OVER (ORDER BY sum(fee)) FROM t GROUP BY 1".into(),
+        "SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee), sum(minutes) FROM t GROUP BY 1".into(),
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY fee), percentile_disc(0.5) WITHIN GROUP (ORDER BY d) FROM t".into(),
+        "SELECT coalesce(upper(region), 'all'), 'no. ' || id, sum(fee) FROM t GROUP BY ROLLUP (region, id)".into(),
+        "SELECT f, d, sum(fee), sum(sum(fee)) OVER (PARTITION BY f > 1 ORDER BY d) FROM t GROUP BY 1, 2".into(),
+        "SELECT DISTINCT f, d, id FROM t".into(),
+        "SELECT CASE WHEN grouping(id) = 1 THEN 0 ELSE id END, sum(fee) FROM t GROUP BY ROLLUP (id)".into(),
+        "SELECT CASE WHEN count(*) > 5 THEN id END, sum(fee) FROM t GROUP BY id".into(),
+        "SELECT count(*) FROM (SELECT id, minutes FROM t ORDER BY id LIMIT 1) w WHERE minutes > 1".into(),
+        format!("SELECT count(*) FROM {} WHERE r = 1 AND minutes > 1", ranked("id")),
+        format!("SELECT min(r) FROM {} WHERE minutes > 1", ranked("id")),
+        "SELECT sum(fee) FILTER (WHERE id >= m) FROM (SELECT *, max(id) OVER () AS m FROM t) w".into(),
+        "SELECT sum(CASE WHEN id > (SELECT avg(id) FROM t) THEN fee END) FROM t".into(),
+        "SELECT sum(CASE WHEN fee > (SELECT avg(fee) FROM t) THEN fee END) FROM t".into(),
+        "SELECT sum(fee), mode() WITHIN GROUP (ORDER BY fee), count(DISTINCT id) FROM t".into(),
+        "SELECT sum(fee) FROM t WHERE id IS NOT DISTINCT FROM (SELECT min(id) FROM t)".into(),
+        format!("SELECT region, count(nullif(id, m)) FROM {least} GROUP BY 1"),
+        format!("SELECT sum(fee) FROM {least}, generate_series(id, m)"),
+        format!("SELECT sum(fee) FILTER (WHERE k <= m) FROM (SELECT *, coalesce(id, m) AS k FROM {least}) x"),
+        "SELECT sum(fee) FROM (SELECT fee, row_number() OVER () AS n FROM (TABLE t ORDER BY id) s) w WHERE n = 1".into(),
+        format!("SELECT id / 1000, sum(fee) FILTER (WHERE r = 1) FROM {} GROUP BY 1", ranked("id")),
+        format!("SELECT region, min(r) FROM {} GROUP BY 1", ranked("id")),
+        format!("SELECT r FROM {} ORDER BY minutes", ranked("id")),
+        format!("SELECT sum(r * s) FROM (SELECT r, rank() OVER (ORDER BY d) AS s FROM {}) x", ranked("id")),
+        format!("SELECT sum(fee) FROM {}", tested("id - min(id) OVER ()")),
+        format!("SELECT sum(fee) FROM {}", tested("id - (SELECT min(id) FROM t)")),
+        format!("SELECT sum(fee) FROM {}", tested("id * (SELECT 1 / avg(id) FROM t)")),
+        format!("SELECT sum(fee) FROM {}", tested("id + (SELECT -min(minutes) FROM t)")),
+        format!("SELECT sum(fee), sum(d) FROM {}", tested("fee - avg(fee) OVER ()")),
+        format!("SELECT count(*) FROM {}", tested("fee - fee * (SELECT max(d) FROM t)")),
+        format!("SELECT count(*) FROM {}", tested("fee + (SELECT max(d) FROM t)")),
+        "SELECT sum(fee) FILTER (WHERE id <= m), min(m) FROM (SELECT *, min(id) OVER () AS m FROM t) w".into(),
+        format!("SELECT min(id), sum(minutes) FROM {first}"),
+        format!("SELECT count(*) FROM {first}, generate_series(1, minutes)"),
+        format!("SELECT count(*) FROM (SELECT region FROM {first} INTERSECT SELECT 'n') x"),
+        "SELECT x FROM (SELECT id, 1 AS x FROM t WHERE d > 1 UNION ALL SELECT id, 0 FROM t WHERE d <= 1) u ORDER BY id LIMIT 1".into(),
+        "SELECT region, max(fee) FROM t GROUP BY 1 ORDER BY 2 LIMIT 1".into(),
+        "SELECT region, percentile_disc(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY 1 ORDER BY 2 LIMIT 1".into(),
+        "SELECT max(fee), sum(minutes) FROM (SELECT fee, minutes FROM t ORDER BY minutes LIMIT 2) w".into(),
+        format!("SELECT count(*) FROM {}", tested("fee - avg(fee) OVER ()")),
+        "SELECT count(*) FROM (SELECT fee - spent AS x FROM t JOIN customers USING (id)) w WHERE x < 1".into(),
+        "SELECT sum(fee) FROM (SELECT t.id - c.id AS x, fee FROM t, customers c) w WHERE x = 0".into(),
+        "SELECT region, sum(fee) / nullif(sum(sum(fee)) OVER (), 0) FROM t GROUP BY 1".into(),
+        "SELECT region, percentile_cont(0.5) WITHIN GROUP (ORDER BY fee) FROM t GROUP BY ROLLUP (1)".into(),
+        "SELECT sum(fee) FROM (SELECT fee, row_number() OVER () AS n FROM (TABLE t ORDER BY region, id) s) w WHERE n = 1".into(),
+        format!("SELECT sum(fee) FROM (SELECT *, coalesce(id, m) AS k FROM {least}) x WHERE k IS NOT DISTINCT FROM m"),
+        format!("SELECT trunc(id::numeric / 1000), sum(fee) FILTER (WHERE r = 1) FROM {} GROUP BY 1", ranked("id")),
+        "SELECT sum(fee) FROM (SELECT fee, row_number() OVER () AS n FROM (TABLE t ORDER BY fee) s) w WHERE n = 1".into(),
+        "SELECT fee, (fee > avg(fee) OVER ()) IS TRUE FROM t".into(),
+        "SELECT region, sum(fee) FROM t GROUP BY 1 ORDER BY min(id)".into(),
+        "SELECT region, count(id) FROM t GROUP BY 1 ORDER BY 2, max(id)".into(),
+        "SELECT fee FROM t ORDER BY region, id".into(),
+        "SELECT id, fee FROM t ORDER BY id".into(),
+        "SELECT id / 20, sum(fee) FROM t GROUP BY 1 ORDER BY min(id)".into(),
+        "SELECT region FROM t GROUP BY 1 ORDER BY max(fee), avg(id)".into(),
+        "SELECT region FROM t ORDER BY fee * id".into(),
+        "SELECT split_part(min(lpad(id::text, 9, '0') || ':' || fee), ':', 2) FROM t".into(),
+        "SELECT fee, id / 1000 FROM t ORDER BY id LIMIT 1".into(),
+        format!("SELECT fee, id / 1000 FROM {} WHERE r = 1", ranked("id")),
     ] {
-        admin.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann")).unwrap();
+        admin.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL; UPDATE t SET fee); GRANT SELECT ON c TO ann")).unwrap();
         let mut steps = vec![
             ("insert", "INSERT INTO t VALUES (19, 'n', 0, 0, 0, 0)"),
             ("id", "UPDATE t SET id = (id - 20) * (id - 20)"),
+            ("delete", "DELETE FROM t"),
             ("fee", "UPDATE t SET fee = fee * 2"),
         ];
         steps.retain(|(_, step)| {
@@ -686,9 +689,32 @@ fn a_key_is_chosen_under_all_only_where_that_is_proved_harmless() {
             failure.inspect(|it| assert_eq!(it.code, "42501", "{query}")).is_some()
         });
         let got = Vec::from_iter(steps.iter().map(|(name, _)| *name)).join(" ");
-        faults.extend((got != refused).then(|| format!("{query}: {got}")));
+        faults.extend((got != "insert id delete").then(|| format!("{query}: {got}")));
     }
     assert!(faults.is_empty(), "{faults:#?}");
+}
+
+#[test]
+fn a_grantee_changes_only_what_a_line_names() {
+    let Company { mut admin, mut ann, mut bob, service: _service } = company(1);
+    admin.execute("CREATE TABLE rates AS SELECT region, 2 AS rate FROM customers; GRANT SELECT ON rates TO bob").unwrap();
+    let steps = ["UPDATE customers SET spent = 1", "DELETE FROM customers", "INSERT INTO customers VALUES (9)"];
+    for (lines, allowed) in [
+        ("ALL", [false; 3]),
+        ("UPDATE customers SET *; DELETE FROM customers", [false, true, false]),
+        ("ALL; UPDATE customers SET spent; INSERT INTO customers", [true, false, true]),
+        ("ALL; UPDATE customers SET spent IN (5); DELETE FROM customers WHERE id > 2", [false; 3]),
+    ] {
+        let query = "SELECT sum(spent * rate) FROM customers JOIN rates USING (region)";
+        admin.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW ({lines}); GRANT SELECT ON c TO ann, bob")).unwrap();
+        assert!(admin.notices.iter().any(|notice| notice.contains("ALL and SET *")), "{:?}", admin.notices);
+        let code = |step| ann.run(&format!("WHAT IF ({step}) TABLE c")).unwrap().err().map(|failure| failure.code);
+        assert_eq!(steps.map(code), allowed.map(|is| (!is).then(|| "42501".to_owned())), "{lines}");
+    }
+    let scaled = "WHAT IF (UPDATE rates SET rate = rate * 2) TABLE c";
+    assert_eq!(value(&mut bob, scaled), value(&mut admin, scaled));
+    assert_denied(&mut ann, &[scaled, "WHAT IF (UPDATE rates SET rate = $r) SWEEP $r IN (1, 2, 3) TABLE c"]);
+    assert_denied(&mut bob, &["WHAT IF (UPDATE rates SET region = 'north') TABLE c"]);
 }
 
 #[test]
@@ -730,9 +756,10 @@ fn a_price_that_ranks_and_groups_rows_is_scaled_whatever_its_type() {
             "SELECT DISTINCT id, price, price > avg(price::numeric) OVER () AS dear FROM t",
             "SELECT id, price, sum(units) FROM (SELECT * FROM t ORDER BY price DESC LIMIT 2) s GROUP BY 1, 2",
             "(SELECT id, price FROM t ORDER BY 2 LIMIT 1) UNION (SELECT id, price FROM t ORDER BY 2 DESC LIMIT 1)",
+            "SELECT count(price) FROM (SELECT *, row_number() OVER (PARTITION BY id) AS n FROM t) s WHERE n = 1",
         ] {
             admin
-                .execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL); GRANT SELECT ON c TO ann"))
+                .execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL; UPDATE t SET price); GRANT SELECT ON c TO ann"))
                 .unwrap();
             let failure = ann.run("WHAT IF (UPDATE t SET price = price * 2) TABLE c").unwrap().err();
             refused.extend(failure.map(|_| (ty, query)));

@@ -1,0 +1,110 @@
+//! The keys by which a query pairs rows.
+
+use std::collections::{BTreeSet, HashMap};
+
+use algebra::{Plan, Source};
+use exact::{Column, Columns, Expr, Function, Type};
+use itertools::Itertools;
+
+/// A table, and a position among its columns.
+type TableColumn<'a> = (&'a str, usize);
+
+/// The query tests a value that is made of `own` together with one that is made of `other`. Each link is there both ways.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Link<'a> {
+    pub own: TableColumn<'a>,
+    pub other: TableColumn<'a>,
+    pub is_equality: bool,
+}
+
+/// All equalities, and all other tests that have two tables in them.
+pub(super) fn links(query: &Plan) -> BTreeSet<Link<'_>> {
+    let mut search = Search::default();
+    search.take_in(query);
+    search.links
+}
+
+#[derive(Default)]
+struct Search<'a> {
+    /// The tables' columns that each column is made of.
+    origins: HashMap<Column, BTreeSet<TableColumn<'a>>>,
+    /// For a column that is computed row by row, those that are not and go into it.
+    parts: HashMap<Column, Columns>,
+    links: BTreeSet<Link<'a>>,
+}
+
+impl<'a> Search<'a> {
+    fn take_in(&mut self, operator: &'a Plan) {
+        operator.inputs().into_iter().for_each(|input| self.take_in(input));
+        operator.exprs().into_iter().for_each(|value| value.walk(&mut |part| self.look_at(part)));
+        match operator {
+            Plan::Scan { source: Source::Named(table), columns } => {
+                self.origins.extend(columns.iter().map(|(at, column)| (*column, [(table.as_str(), *at)].into())));
+            }
+            Plan::Union { inputs, columns } => {
+                let pairs = inputs.iter().flat_map(|input| columns.iter().zip(input.columns()));
+                pairs.for_each(|(column, theirs)| self.derive(*column, [theirs]));
+            }
+            Plan::Aggregate { keys, aggregates, .. } => {
+                self.group_by(keys);
+                aggregates.iter().for_each(|(column, aggregate)| self.derive(*column, aggregate.argument.columns()));
+            }
+            Plan::Window { window, .. } => {
+                self.group_by(&window.partition);
+                window.calls.iter().for_each(|(column, call)| self.derive(*column, call.exprs().flat_map(Expr::columns)));
+            }
+            Plan::Extend { column, .. } | Plan::Series { column, .. } => {
+                let parts = Columns::from_iter(operator.exprs().into_iter().flat_map(|value| self.parts_of(value)));
+                self.derive(*column, parts.iter().copied());
+                self.parts.insert(*column, parts);
+            }
+            _ => {}
+        }
+    }
+
+    fn derive(&mut self, column: Column, from: impl IntoIterator<Item = Column>) {
+        let origins = Vec::from_iter(from.into_iter().flat_map(|part| self.origins_of(part)));
+        self.origins.entry(column).or_default().extend(origins);
+    }
+
+    fn origins_of(&self, column: Column) -> BTreeSet<TableColumn<'a>> {
+        self.origins.get(&column).cloned().unwrap_or_default()
+    }
+
+    fn parts_of(&self, value: &Expr) -> Columns {
+        let of = |column| self.parts.get(&column).cloned().unwrap_or_else(|| Columns::from_iter([column]));
+        value.columns().into_iter().flat_map(of).collect()
+    }
+
+    /// Not side by side, since `a - b = 0` joins too.
+    fn look_at(&mut self, test: &Expr) {
+        use Function::*;
+        let Expr::Call { function, args, ty: Type::Bool } = test else { return };
+        // These only pass on what their operands have tested.
+        if matches!(function, And | Or | Not | Case | Coalesce) || args.iter().any(|arg| arg.ty() == Type::Bool && arg.literal().is_some()) {
+            return;
+        }
+        let is_equality = matches!(function, Equal | NotEqual | Same);
+        for (one, other) in self.parts_of(test).iter().tuple_combinations() {
+            for (a, b) in self.origins_of(*one).into_iter().cartesian_product(&self.origins_of(*other)) {
+                // `Same` pairs a subquery's outer rows with themselves.
+                if a.0 != b.0 || (is_equality && (a != *b || *function != Same)) {
+                    self.link(a, *b, is_equality);
+                }
+            }
+        }
+    }
+
+    /// Grouping by a union's column pairs the rows of its branches, as `INTERSECT` does.
+    fn group_by(&mut self, keys: &[Column]) {
+        for key in keys {
+            for (a, b) in self.origins_of(*key).iter().tuple_combinations().filter(|(a, b)| a.0 != b.0) {
+                self.link(*a, *b, true);
+            }
+        }
+    }
+
+    fn link(&mut self, a: TableColumn<'a>, b: TableColumn<'a>, is_equality: bool) {
+        self.links.extend([(a, b), (b, a)].map(|(own, other)| Link { own, other, is_equality }));
+    }
+}
