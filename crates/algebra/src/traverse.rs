@@ -154,7 +154,9 @@ impl Plan {
             plan.exprs().into_iter().for_each(|expr| rules.include(expr));
             match plan {
                 Plan::Series { series, .. } => rules.include_zone(series.zone),
-                Plan::Window { window, .. } => window.calls.iter().for_each(|(_, call)| rules.include_zone(call.frame.zone)),
+                Plan::Window { window, .. } => {
+                    window.calls.iter().for_each(|(_, call)| rules.include_zone(call.frame.zone))
+                }
                 _ => {}
             }
         });

@@ -148,7 +148,12 @@ fn named_as_in(pinned: &[PinnedTable], now: &Entry) -> language::Table {
 }
 
 /// The statements, with the named scenarios among them written out. Those are added to the `used`.
-pub async fn written_out(transaction: &Transaction, what_if: WhatIf, used: &mut Vec<Arc<Entry>>, reader: Dates) -> Result<WhatIf> {
+pub async fn written_out(
+    transaction: &Transaction,
+    what_if: WhatIf,
+    used: &mut Vec<Arc<Entry>>,
+    reader: Dates,
+) -> Result<WhatIf> {
     write_out(transaction, what_if, None, used, reader).await
 }
 
@@ -177,7 +182,8 @@ async fn write_out(
         let text = found.entry.scenario_text().expect("it is a scenario");
         (uses, bytes) = (uses + 1, bytes + text.len());
         let mut written = what_if.with_first_use_written_out(text, text)?;
-        if written.steps().iter().any(|step| step.is_joined) || !transaction.is_as_written(&found.entry, reader).await? {
+        if written.steps().iter().any(|step| step.is_joined) || !transaction.is_as_written(&found.entry, reader).await?
+        {
             let resolved = Box::pin(transaction.write_out_scenario(&found.entry, reader)).await;
             let resolved = resolved.map_err(|error| Error { position: Some(name.position), ..error })?;
             written = what_if.with_first_use_written_out(text, &resolved)?;

@@ -156,9 +156,15 @@ impl Capture {
     ) -> Result<Admission<'a>> {
         crate::exposure::check(call, entry, self, &scenario.changes).await?;
         let admission = self.fit(scenario)?;
-        if call.dates.is_day_first() && brings_a_text(scenario) && self.polynomials.content.residual_for(admission.presumed()).reads_month_first() {
-            let message = "under DateStyle DMY, the scenario has texts, and the capture reads dates with the month first";
-            return Err(Error::new(Code::UNDECLARED, message).with_hint("Make the capture under DMY too, or RESET DateStyle."));
+        if call.dates.is_day_first()
+            && brings_a_text(scenario)
+            && self.polynomials.content.residual_for(admission.presumed()).reads_month_first()
+        {
+            let message =
+                "under DateStyle DMY, the scenario has texts, and the capture reads dates with the month first";
+            return Err(
+                Error::new(Code::UNDECLARED, message).with_hint("Make the capture under DMY too, or RESET DateStyle.")
+            );
         }
         Ok(admission)
     }

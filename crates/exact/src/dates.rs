@@ -69,8 +69,9 @@ impl Dates {
             && read(DateOrder::DayFirst).ok() != read(DateOrder::MonthFirst).ok()
         {
             let message = format!("{UNDER_DMY} this statement cannot tell the day from the month in \"{text}\"");
-            return Err(Error::new(Code::UNSUPPORTED, message)
-                .with_hint("Write a date as 2026-04-01, read a text with to_date(text, 'DD/MM/YYYY'), or RESET DateStyle."));
+            return Err(Error::new(Code::UNSUPPORTED, message).with_hint(
+                "Write a date as 2026-04-01, read a text with to_date(text, 'DD/MM/YYYY'), or RESET DateStyle.",
+            ));
         }
         match ty {
             Type::Date => Ok(Value::Date(read(self.order)? as i32)),
@@ -121,7 +122,9 @@ impl Dates {
                 return Expr::call(Case, vec![is_equal, Expr::null(ty), args[0].clone()]);
             }
             NullIf if has_instant => wanted.fill(Type::Timestamptz),
-            Concat | ConcatWith => wanted.iter_mut().filter(|it| **it == Type::Timestamptz).for_each(|it| *it = Type::Text),
+            Concat | ConcatWith => {
+                wanted.iter_mut().filter(|it| **it == Type::Timestamptz).for_each(|it| *it = Type::Text)
+            }
             // PostgreSQL makes an instant of a date, and some days have no midnight.
             ToChar if args[0].ty() == Type::Date => wanted[0] = Type::Timestamptz,
             Age if args.iter().all(|arg| arg.ty() == Type::Date) => wanted.fill(Type::Timestamptz),
@@ -132,7 +135,8 @@ impl Dates {
         let has_zone = match function {
             _ if self.zone.is_utc() => false,
             Add | Subtract => {
-                let is_only_time = |arg: &Expr| matches!(arg.literal(), Some(Value::Interval(it)) if it.months == 0 && it.days == 0);
+                let is_only_time =
+                    |arg: &Expr| matches!(arg.literal(), Some(Value::Interval(it)) if it.months == 0 && it.days == 0);
                 ty == Type::Timestamptz && !args.iter().any(is_only_time)
             }
             Extract | DatePart => is_instant(1) && args[0].literal_text().and_then(Unit::named) != Some(Unit::Epoch),
@@ -180,12 +184,20 @@ impl Dates {
 
     /// Values whose text is what a client is to see of these.
     pub fn shown(self, values: Vector) -> Result<Vector> {
-        if values.ty == Type::Timestamptz && !self.zone.is_utc() { self.convert_all(&values, Type::Text) } else { Ok(values) }
+        if values.ty == Type::Timestamptz && !self.zone.is_utc() {
+            self.convert_all(&values, Type::Text)
+        } else {
+            Ok(values)
+        }
     }
 
     /// The same for one value. NULL has no text.
     pub fn text_of(self, value: &Value, ty: Type) -> Result<Option<String>> {
-        Ok(if ty == Type::Timestamptz { self.convert(value, ty, Type::Text)?.to_text(Type::Text) } else { value.to_text(ty) })
+        Ok(if ty == Type::Timestamptz {
+            self.convert(value, ty, Type::Text)?.to_text(Type::Text)
+        } else {
+            value.to_text(ty)
+        })
     }
 
     /// [`Function::Local`], of arguments that are not NULL.
@@ -224,7 +236,8 @@ impl Dates {
 fn later(zone: TimeZone, mut instant: i64, span: Interval) -> Result<i64> {
     let none = Interval::default();
     if span.months != 0 {
-        instant = zone.instant_of(calendar::add_interval(zone.clock_at(instant)?, Interval { months: span.months, ..none })?)?;
+        instant = zone
+            .instant_of(calendar::add_interval(zone.clock_at(instant)?, Interval { months: span.months, ..none })?)?;
     }
     if span.days != 0 {
         let clock = i128::from(zone.clock_at(instant)?) + i128::from(span.days) * i128::from(DAY);

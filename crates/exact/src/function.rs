@@ -303,7 +303,10 @@ impl Function {
     /// Whether it needs brackets to be an operand.
     pub(crate) fn is_infix(&self) -> bool {
         self.operator().is_some()
-            || matches!(self, Function::Not | Function::Negate | Function::IsNull | Function::In(_) | Function::Local(..))
+            || matches!(
+                self,
+                Function::Not | Function::Negate | Function::IsNull | Function::In(_) | Function::Local(..)
+            )
     }
 
     /// Whether it is one of the six comparisons.

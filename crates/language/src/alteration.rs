@@ -6,9 +6,7 @@ use exact::{Code, Dates, Error, Expr, Result, Type, Value};
 use sqlparser::ast;
 
 use crate::table::repeated_column;
-use crate::{
-    Binder, CreateTable, Declared, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind,
-};
+use crate::{Binder, CreateTable, Declared, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind};
 
 /// `CREATE TABLE name [(column, …)] AS [WHAT IF (…)] SELECT …`
 #[derive(Clone, Debug)]

@@ -112,8 +112,15 @@ impl Axis {
         let name = self.name.text.clone();
         let (from, to, step, is_whole) = match &self.extent {
             Extent::List { written, members, ty } => {
-                let (values, ty) = if dates.is_default() { (members.clone(), *ty) } else { listed(&self.name, written, dates)? };
-                return Ok(Ticks { name, ty, count: values.len() as u64, is_tied: false, values: Spacing::Listed(values) });
+                let (values, ty) =
+                    if dates.is_default() { (members.clone(), *ty) } else { listed(&self.name, written, dates)? };
+                return Ok(Ticks {
+                    name,
+                    ty,
+                    count: values.len() as u64,
+                    is_tied: false,
+                    values: Spacing::Listed(values),
+                });
             }
             Extent::Column(..) => return Err(Error::internal("only its query knows an axis's values")),
             Extent::Range { from, to, step, is_whole } => (from, to, step, *is_whole),
@@ -188,7 +195,8 @@ impl Ticks {
 /// The values of a list, and the type that they all fit.
 pub(crate) fn listed(name: &Name, written: &[ast::Expr], dates: Dates) -> Result<(Listed, Type)> {
     let members = written.iter().map(|it| crate::bind::free_constant(it, dates)).collect::<Result<Listed>>()?;
-    let differ = || Error::new(Code::TYPE_MISMATCH, format!("the values of ${} differ in type", name.text)).at(name.position);
+    let differ =
+        || Error::new(Code::TYPE_MISMATCH, format!("the values of ${} differ in type", name.text)).at(name.position);
     type_of_list(&members).ok_or_else(differ).map(|ty| (members, ty))
 }
 

@@ -34,25 +34,24 @@ pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::types::declared as declared_type;
 pub use bind::{
-    Argument, Binder, Declared, Mark, Relations, Shown, Traceable, array_member, array_members,
-    column_name_of_type, fallback_column_name, own_column_name, refuses_a_misreading,
+    Argument, Binder, Declared, Mark, Relations, Shown, Traceable, array_member, array_members, column_name_of_type,
+    fallback_column_name, own_column_name, refuses_a_misreading,
 };
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use external::{CreateExternalTable, StoredAs};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{
-    HasColumn, columns_written, identifiers, long_names, notice_of_truncation, parse,
-    truncated, with_names_truncated,
+    HasColumn, columns_written, identifiers, long_names, notice_of_truncation, parse, truncated, with_names_truncated,
 };
 pub use query::{FEEDS_NOTHING, Field, Query, Recipient, feeding_nothing};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use rights::{Annotate, Granted, MembershipChange, Object, PUBLIC, Privilege, PrivilegeChange};
 pub use scenario::{BoundChange, BoundMerge, Change, Edit, Effect, JoinedChange, Scenario};
-pub use statement::{Named, 
+pub use statement::{
     AlterCapture, Attribution, CloneCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario,
     CreateTable, CreateView, CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind,
-    Layout, Reload, Statement, Transaction, TransactionMode, UserAction, UserChange,
+    Layout, Named, Reload, Statement, Transaction, TransactionMode, UserAction, UserChange,
 };
 pub use stored_literal::with_literals_as_stored;
 pub use syntax::{

@@ -7,7 +7,7 @@ use exact::{Error, Expr, Result};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::syntax::{ActionLine, DomainLine, Allow, quote_relation};
+use crate::syntax::{ActionLine, Allow, DomainLine, quote_relation};
 use crate::{AlterTable, Axis, Condition, CreateTableAs, Insert, Name, Select, Step, Table, WhatIf};
 
 #[derive(Clone, Debug)]

@@ -13,8 +13,8 @@ use exact::{DateOrder, Dates, TimeZone, Type};
 use sqlparser::ast;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use crate::syntax::{ANSWER_FUNCTIONS, start};
 use crate::parse::tokens::{join_continued_strings, raw_tokens};
+use crate::syntax::{ANSWER_FUNCTIONS, start};
 use crate::{Rewritten, array_members, string_literal};
 
 const HEAD: &str = "stored_";

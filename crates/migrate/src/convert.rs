@@ -19,7 +19,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             let tables = identities.pinned_tables(old)?;
             let superseded = identities.superseded(&tables);
             let origin = Origin {
- dates: Default::default(),
+                dates: Default::default(),
                 refreshed: None,
                 doubt: None,
                 definition,
@@ -33,11 +33,13 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             };
             v2::reviewed(origin, capture(*encoded)?, &table.name)
         }
-        v1::Body::Scenario(text) => Body::Scenario(NamedScenario { text, calls, names: identities.asked(old), dates: Default::default() }),
+        v1::Body::Scenario(text) => {
+            Body::Scenario(NamedScenario { text, calls, names: identities.asked(old), dates: Default::default() })
+        }
         v1::Body::View(view) => {
             let (inputs, asked) = (identities.inputs(&view), identities.asked(old));
             Body::View(View {
- dates: Default::default(),
+                dates: Default::default(),
                 query: view.query,
                 inputs,
                 asked,

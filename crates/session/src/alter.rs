@@ -4,7 +4,7 @@
 //! once for all of them, and every `USING` reads the row as it was before the statement.
 
 use algebra::Distribution;
-use exact::{Code, Dates, Column, Error, Expr, Function, Result};
+use exact::{Code, Column, Dates, Error, Expr, Function, Result};
 use language::{
     AlterTable, Alteration, AsStored, DropNames, Name, Statement, Table, TableColumn, Written, quote_with_schema,
 };

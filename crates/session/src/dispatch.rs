@@ -130,12 +130,7 @@ pub(crate) async fn grain(resolver: Resolver<'_>, statement: &Statement) -> Resu
     Grain::of(resolver.binder(&names.scope, &[]).query(select)?.plan, &names.scope).map(Some)
 }
 
-fn fields(
-    binder: &mut Binder,
-    scope: &Scope,
-    what_if: &WhatIf,
-    statement: &Statement,
-) -> Result<Option<Vec<Field>>> {
+fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Statement) -> Result<Option<Vec<Field>>> {
     Ok(match &statement.command {
         Command::Select { explain, select, .. } => {
             let query = binder.query(select)?;
@@ -211,7 +206,9 @@ pub(crate) fn run_inside<'a>(
         };
         let has_untyped = || call.arguments.iter().any(|argument| matches!(argument, Argument::Untyped(_)));
         let as_described = match statement.command {
-            Command::Explore { .. } if depth == 0 && has_untyped() => Some(with_described_types(call, resolver, statement).boxed().await?),
+            Command::Explore { .. } if depth == 0 && has_untyped() => {
+                Some(with_described_types(call, resolver, statement).boxed().await?)
+            }
             _ => None,
         };
         let call = as_described.as_deref().unwrap_or(call);
@@ -247,11 +244,16 @@ pub(crate) fn run_inside<'a>(
 /// Gives each argument that the points of a sweep would read as different types the one that it is described with. It has that
 /// at all of them, whether or not the client has asked for the description.
 async fn with_described_types(call: &Call, resolver: Resolver<'_>, statement: &Statement) -> Result<Box<Call>> {
-    let pending = |given: &Argument| if let Argument::Untyped(_) = given { Argument::Pending(None) } else { given.clone() };
+    let pending =
+        |given: &Argument| if let Argument::Untyped(_) = given { Argument::Pending(None) } else { given.clone() };
     let pending = Vec::from_iter(call.arguments.iter().map(pending));
     // A mistake is told by running it, once the rights have been checked.
     let described = match describe(Resolver { arguments: &pending, ..resolver }, statement, 0).await {
-        Err(mistake) if mistake.code.may_depend_on_rows() || mistake.code.as_str().starts_with("42") || mistake.code == Code::UNDECLARED => {
+        Err(mistake)
+            if mistake.code.may_depend_on_rows()
+                || mistake.code.as_str().starts_with("42")
+                || mistake.code == Code::UNDECLARED =>
+        {
             Description::default()
         }
         described => described?,

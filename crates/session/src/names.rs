@@ -9,9 +9,7 @@ use std::sync::Arc;
 use capture::{ask, scenarios};
 use cluster::Cluster;
 use exact::{Dates, Result};
-use language::{
-    Answer, Argument, Binder, Command, Coordinate, Name, Qualifier, Statement, Step, WhatIf, truncated,
-};
+use language::{Answer, Argument, Binder, Command, Coordinate, Name, Qualifier, Statement, Step, WhatIf, truncated};
 use statement::{Authority, Scope, User};
 use tables::{Entry, Kind, Transaction};
 
@@ -192,7 +190,8 @@ impl<'a> Lookup<'a> {
 
     /// Looks up what the statement's own scenario brings, and gives it with named scenarios written out.
     async fn add_scenario(&mut self, mentioned: &BTreeSet<String>, what_if: WhatIf) -> Result<WhatIf> {
-        let what_if = scenarios::written_out(self.transaction, what_if, &mut self.written_out, self.resolver.dates).await?;
+        let what_if =
+            scenarios::written_out(self.transaction, what_if, &mut self.written_out, self.resolver.dates).await?;
         let further = self.scenario_names(mentioned, &what_if).await?;
         self.add(further).await.map(|()| what_if)
     }
@@ -230,7 +229,8 @@ impl<'a> Lookup<'a> {
             }
             if let Some(question) = lookup.inner.get(&name).filter(|_| Answer::is_question(&name)) {
                 let what_if = question.command.what_if().cloned().flatten().unwrap_or_default();
-                let what_if = scenarios::written_out(self.transaction, what_if, &mut vec![], self.resolver.dates).await?;
+                let what_if =
+                    scenarios::written_out(self.transaction, what_if, &mut vec![], self.resolver.dates).await?;
                 pending.extend(what_if.names_read(question.relations()));
             }
         }
@@ -311,9 +311,10 @@ impl<'a> Lookup<'a> {
             None => self.scope.get(Kind::Capture, capture).map(|found| &found.entry.table),
         };
         let table = table.map_err(without_position)?.clone();
-        *what_if = scenarios::written_out(self.transaction, what_if.clone(), &mut self.written_out, self.resolver.dates)
-            .await
-            .map_err(without_position)?;
+        *what_if =
+            scenarios::written_out(self.transaction, what_if.clone(), &mut self.written_out, self.resolver.dates)
+                .await
+                .map_err(without_position)?;
         let further = self.scenario_names(&BTreeSet::from([capture.text.clone()]), what_if).await?;
         let shape = self.scope.results.get(&capture.text).filter(|_| traced.is_none()).cloned();
         self.scope.results.extend(shape.map(|shape| (name.clone(), shape)));

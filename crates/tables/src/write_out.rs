@@ -7,7 +7,10 @@
 use exact::{Code, Dates, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use language::{AsStored, Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal, with_literals_as_stored};
+use language::{
+    AsStored, Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal,
+    with_literals_as_stored,
+};
 
 use crate::entry::{Body, Entry, Found};
 use crate::records::{Binding, BoundColumn, Id, NamedScenario, PinnedTable};
@@ -37,7 +40,12 @@ impl Transaction {
     }
 
     /// The same, as if these tables still had the columns that they were pinned with.
-    pub async fn write_out_views_over(&self, statement: &str, pinned: &[PinnedTable], reader: Dates) -> Result<Rewritten> {
+    pub async fn write_out_views_over(
+        &self,
+        statement: &str,
+        pinned: &[PinnedTable],
+        reader: Dates,
+    ) -> Result<Rewritten> {
         Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0, pinned, reader }
             .write(statement, None)
             .await
@@ -45,9 +53,12 @@ impl Transaction {
 
     /// A named scenario's statements, with the views that they read written out.
     pub async fn write_out_scenario(&self, scenario: &Entry, reader: Dates) -> Result<String> {
-        let Body::Scenario(NamedScenario { text, dates, .. }) = &scenario.body else { unreachable!("it is a scenario") };
+        let Body::Scenario(NamedScenario { text, dates, .. }) = &scenario.body else {
+            unreachable!("it is a scenario")
+        };
         let statement = with_literals_as_stored(&NamedScenario::statement(text), *dates, reader);
-        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[], reader };
+        let writer =
+            Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[], reader };
         Ok(writer.write(&statement, Some(scenario)).await?.text.split_off(SCENARIO_HEAD.len()))
     }
 
@@ -55,13 +66,20 @@ impl Transaction {
     pub async fn write_out_question(&self, holder: &Entry, question: &str) -> Result<String> {
         const HEAD: &str = "SELECT 1 FROM ";
         let statement = format!("{HEAD}{question}");
-        let writer = Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[], reader: Dates::default() };
+        let writer = Writer {
+            transaction: self,
+            mentions: Mention::all_within(&statement)?,
+            depth: 0,
+            pinned: &[],
+            reader: Dates::default(),
+        };
         Ok(writer.write(&statement, Some(holder)).await?.text.split_off(HEAD.len()))
     }
 
     /// Whether a named scenario's text is sure to need no writing out, which is quick to tell.
     pub async fn is_as_written(&self, scenario: &Entry, reader: Dates) -> Result<bool> {
-        if matches!(&scenario.body, Body::Scenario(it) if with_literals_as_stored(&it.text, it.dates, reader) != it.text) {
+        if matches!(&scenario.body, Body::Scenario(it) if with_literals_as_stored(&it.text, it.dates, reader) != it.text)
+        {
             return Ok(false);
         }
         for binding in scenario.asked() {

@@ -15,9 +15,7 @@ use dataflow::{Dataflow, Executor, Input, Inputs};
 use edits::Edits;
 use exact::{Code, Columns, Error, Result, Value};
 use futures::{FutureExt, TryStreamExt};
-use language::{
-    BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Shown, Step, Table, WhatIf,
-};
+use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Shown, Step, Table, WhatIf};
 use statement::{Answered, Call, Kept, Place, Renamed, Scope};
 use tables::{Found, Kind};
 

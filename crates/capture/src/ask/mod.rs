@@ -217,11 +217,7 @@ pub fn source_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Resul
 /// The order and the declared types of the capture of this name. Whoever asks one that cannot be read is told why.
 pub fn result_shape(scope: &Scope, name: &str) -> Option<ResultShape> {
     let capture = Capture::of(&scope.stored.get(name)?.entry).ok()??;
-    Some(ResultShape {
-        order: capture.query().order().to_vec(),
-        declared: capture.declared.clone(),
-        query: None,
-    })
+    Some(ResultShape { order: capture.query().order().to_vec(), declared: capture.declared.clone(), query: None })
 }
 
 /// The same table as the capture knows it.

@@ -5,7 +5,8 @@
 use dataflow::statistics;
 use exact::{Code, Dates, Error, Result};
 use language::{
-    AlterCapture, AsStored, CreateCapture, Definition, Mention, Name, Parameter, Rewritten, identifiers, quote_with_schema,
+    AlterCapture, AsStored, CreateCapture, Definition, Mention, Name, Parameter, Rewritten, identifiers,
+    quote_with_schema,
 };
 use provenance::Size;
 use statement::{Call, Scope};
@@ -54,7 +55,8 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
         let mut bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
         if occasion == Occasion::Asked && call.dates.is_day_first() && bound.definition.query.plan.reads_month_first() {
             let Definition { query, declaration, .. } = &bound.definition;
-            let checked = Box::pin(try_query(call, &bound.scope, query.plan.clone().for_reader(call.dates), declaration)).await;
+            let checked =
+                Box::pin(try_query(call, &bound.scope, query.plan.clone().for_reader(call.dates), declaration)).await;
             checked.err().filter(Dates::is_refusal).map_or(Ok(()), Err)?;
         }
         // Masked terms stay on the disks.

@@ -87,7 +87,10 @@ pub(super) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
 
 /// Whether today's views come to the capture's text, if these tables have the columns that they were pinned with.
 pub(super) async fn has_its_text(transaction: &Transaction, origin: &Origin, pinned: &[PinnedTable]) -> bool {
-    transaction.write_out_views_over(&origin.definition, pinned, origin.dates).await.is_ok_and(|it| it.text == origin.over_tables)
+    transaction
+        .write_out_views_over(&origin.definition, pinned, origin.dates)
+        .await
+        .is_ok_and(|it| it.text == origin.over_tables)
 }
 
 /// Whether today's views come to the capture's plan, so that nothing needs the new columns which a `*` in them has taken.
@@ -108,7 +111,8 @@ async fn has_its_plan(transaction: &Transaction, origin: &Origin) -> Result<bool
     let written_out = transaction.write_out_views(&origin.definition, origin.dates).await?.text;
     let plan = |text: &str, tables: &BTreeMap<String, Table>| {
         let bound = Binder::new(tables, &origin.arguments)
-            .at_time(transaction.began_at).with_dates(origin.dates)
+            .at_time(transaction.began_at)
+            .with_dates(origin.dates)
             .capture(&CreateCapture::parse(text)?)?;
         Result::<_>::Ok((algebra::prune(bound.query.plan).renumbered(&mut Fresh::default()), bound.query.fields))
     };

@@ -119,7 +119,10 @@ pub(super) fn ticks(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, axes: 
         let name = &tied[0].name;
         let Some((query, _)) = tied[0].query() else {
             let in_a_question = || reaches(scope, &names).find_map(|reach| *reach.inputs.get(&name.text)?);
-            ticks.push(tied[0].ticks(what_if.scale_assigned(&name.text, &declarations, scope).or_else(in_a_question), binder.dates())?);
+            ticks.push(tied[0].ticks(
+                what_if.scale_assigned(&name.text, &declarations, scope).or_else(in_a_question),
+                binder.dates(),
+            )?);
             continue;
         };
         let fields = binder.query_of_baseline(query)?.fields;

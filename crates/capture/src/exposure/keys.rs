@@ -51,7 +51,10 @@ impl<'a> Search<'a> {
             }
             Plan::Window { window, .. } => {
                 self.group_by(&window.partition);
-                window.calls.iter().for_each(|(column, call)| self.derive(*column, call.exprs().flat_map(Expr::columns)));
+                window
+                    .calls
+                    .iter()
+                    .for_each(|(column, call)| self.derive(*column, call.exprs().flat_map(Expr::columns)));
             }
             Plan::Extend { column, .. } | Plan::Series { column, .. } => {
                 let parts = Columns::from_iter(operator.exprs().into_iter().flat_map(|value| self.parts_of(value)));
@@ -81,7 +84,9 @@ impl<'a> Search<'a> {
         use Function::*;
         let Expr::Call { function, args, ty: Type::Bool } = test else { return };
         // These only pass on what their operands have tested.
-        if matches!(function, And | Or | Not | Case | Coalesce) || args.iter().any(|arg| arg.ty() == Type::Bool && arg.literal().is_some()) {
+        if matches!(function, And | Or | Not | Case | Coalesce)
+            || args.iter().any(|arg| arg.ty() == Type::Bool && arg.literal().is_some())
+        {
             return;
         }
         let is_equality = matches!(function, Equal | NotEqual | Same);

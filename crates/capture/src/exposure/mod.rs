@@ -47,7 +47,8 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
             return Err(refusal(denied, column, hint));
         }
         let joined = |position: Option<usize>| {
-            let own = links.iter().filter(move |it| it.own.0 == change.table && position.is_none_or(|at| at == it.own.1));
+            let own =
+                links.iter().filter(move |it| it.own.0 == change.table && position.is_none_or(|at| at == it.own.1));
             let finer = |it: &Link| first_without_by(declaration, it.other.0, vec![it.other.1]).is_some();
             Vec::from_iter(own.filter(|it| finer(it)).map(|it| it.other.0))
         };
@@ -138,6 +139,9 @@ fn only_computes_with(value: &Expr, position: usize) -> bool {
             args,
             ..
         } => args.iter().all(|arg| only_computes_with(arg, position)),
+        Expr::Call { function: Local(_, function), args, .. } if matches!(**function, Add | Subtract | Cast) => {
+            args.iter().all(|arg| only_computes_with(arg, position))
+        }
         // Its tests are at the even places, before the last.
         Expr::Call { function: Case, args, .. } => args.chunks(2).all(|branch| match branch {
             [test, value] => !reads(test, position) && only_computes_with(value, position),
@@ -157,7 +161,8 @@ pub fn warnings(entry: &Entry) -> Result<Vec<(&str, String)>> {
     let Some(capture) = Capture::of(entry)? else { return Ok(vec![]) };
     let (declaration, name, written) = (&capture.declaration, &entry.table.name, definition_of(entry)?);
     let wholesale = declaration.tables.keys().filter(|table| written.has_wholesale_line(table));
-    let advice = format!("so ALL and SET * in {name} let them change nothing in it: that takes a line which names the change");
+    let advice =
+        format!("so ALL and SET * in {name} let them change nothing in it: that takes a line which names the change");
     let mut warnings = Vec::from_iter(wholesale.map(|table| (table.as_str(), advice.clone())));
     let links = links(capture.query());
     for class in declaration.classes.iter().filter(|class| !class.is_combination) {

@@ -71,7 +71,13 @@ async fn with_names_of_today(call: &Call, capture: &Found, sql: String) -> Resul
     today.extend(tables.today().map(|table| (table.name.clone(), table.clone())));
     let printed = || {
         let create = CreateCapture::parse(&format!("CREATE CAPTURE c AS {sql} ALLOW (WHY NOT)"))?;
-        Binder::new(&today, &[]).with_dates(dates_of(capture)).capture(&create)?.why_not.expect("it is allowed").source.relaxed(&[], &[], &[])
+        Binder::new(&today, &[])
+            .with_dates(dates_of(capture))
+            .capture(&create)?
+            .why_not
+            .expect("it is allowed")
+            .source
+            .relaxed(&[], &[], &[])
     };
     // It cannot be bound if a column has been dropped, and then tells that to whoever runs it.
     Ok(printed().unwrap_or(sql))

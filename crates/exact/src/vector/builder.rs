@@ -69,8 +69,9 @@ impl Builder {
     pub fn push(&mut self, field: &[u8]) -> Result<()> {
         match (&mut self.values, field) {
             (Values::Narrow(values), _)
-                if (self.ty != Type::Timestamptz || self.dates.zone.is_utc()) && let Some(digits) =
-                    read_digits(field, self.ty).filter(|digits| self.range.contains(&(*digits).into())) =>
+                if (self.ty != Type::Timestamptz || self.dates.zone.is_utc())
+                    && let Some(digits) =
+                        read_digits(field, self.ty).filter(|digits| self.range.contains(&(*digits).into())) =>
             {
                 values.push(digits);
             }

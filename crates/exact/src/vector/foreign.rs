@@ -13,7 +13,8 @@ use super::arrays::values;
 use crate::kernel::{Digits, Number, lanes};
 use crate::zone::Zone;
 use crate::{
-    Builder, Code, Coercion, Data, DateOrder, Dates, Error, Numeric, Result, Type, Value, Vector, calendar, moment, value,
+    Builder, Code, Coercion, Data, DateOrder, Dates, Error, Numeric, Result, Type, Value, Vector, calendar, moment,
+    value,
 };
 
 impl Vector {

@@ -147,7 +147,14 @@ impl WindowFrame {
                 let is_following = matches!(bound, FrameBound::Following(_));
                 match self.checked(offset, side)? {
                     Value::Int(count) if self.unit != FrameUnit::Range => (count, is_following),
-                    distance => return edges_by_value((Expr::Literal(distance, offset.ty()), self.zone), is_following, side, rows),
+                    distance => {
+                        return edges_by_value(
+                            (Expr::Literal(distance, offset.ty()), self.zone),
+                            is_following,
+                            side,
+                            rows,
+                        );
+                    }
                 }
             }
         };
@@ -184,7 +191,12 @@ impl WindowFrame {
 }
 
 /// The edges of a `RANGE` frame that lie at a distance from each row's key. A NULL key is near only to its peers.
-fn edges_by_value((distance, zone): (Expr, TimeZone), is_following: bool, side: Side, rows: &SortedRows) -> Result<Vec<u32>> {
+fn edges_by_value(
+    (distance, zone): (Expr, TimeZone),
+    is_following: bool,
+    side: Side,
+    rows: &SortedRows,
+) -> Result<Vec<u32>> {
     let (keys, descending) = rows.leading_key.as_ref().ok_or_else(|| Error::internal("a RANGE frame has no key"))?;
     // As a numeric, an integer cannot overflow. And PostgreSQL measures on a real as on a double.
     let wide = if keys.ty.is_float() { Type::Float8 } else { keys.ty.as_numeric() };

@@ -40,7 +40,8 @@ impl TimeZone {
             return Ok(TimeZone(Clocks::Named(zone)));
         }
         let hours = lower.parse::<f64>().ok().filter(|hours| hours.is_finite());
-        let ahead = hours.map(|hours| (hours * 3600.0).round() as i32).or_else(|| seconds_behind(&lower).map(|behind| -behind));
+        let ahead =
+            hours.map(|hours| (hours * 3600.0).round() as i32).or_else(|| seconds_behind(&lower).map(|behind| -behind));
         let ahead = ahead.filter(|ahead| ahead.unsigned_abs() < OFFSET_SECONDS_END as u32).ok_or_else(|| {
             Error::new(Code::BAD_ARGUMENT, format!("invalid value for parameter \"TimeZone\": \"{text}\""))
                 .with_hint("Name a place, as in 'Europe/Paris', or give the hours ahead of UTC, as in -5.")
@@ -91,7 +92,8 @@ fn seconds_behind(posix: &str) -> Option<i32> {
         Some(labelled) => labelled.split_once('>')?.1,
         None => posix.trim_start_matches(|c: char| c.is_ascii_alphabetic()),
     };
-    let (sign, unsigned) = offset.strip_prefix('-').map_or((1, offset.strip_prefix('+').unwrap_or(offset)), |it| (-1, it));
+    let (sign, unsigned) =
+        offset.strip_prefix('-').map_or((1, offset.strip_prefix('+').unwrap_or(offset)), |it| (-1, it));
     let mut parts = unsigned.split(':');
     let mut seconds = 0;
     for ((unit, end), part) in [(3600, 168), (60, 60), (1, 60)].into_iter().zip(parts.by_ref()) {

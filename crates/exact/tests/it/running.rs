@@ -1,8 +1,8 @@
 //! Running sums against the fold that slides over any frame.
 
 use exact::{
-    Column, Expr, Fold, FrameBound, FrameUnit, Numeric, SortedRows, Type, Value, Vector, WindowCall,
-    WindowFrame, WindowFunction,
+    Column, Expr, Fold, FrameBound, FrameUnit, Numeric, SortedRows, Type, Value, Vector, WindowCall, WindowFrame,
+    WindowFunction,
 };
 use proptest::prelude::{any, proptest};
 use rand::prelude::*;

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use exact::{Code, Dates, Error, Expr, Result, Type, Value, ZoneRules};
 use sqlparser::ast;
 
+use super::Binder;
 use super::expr::blame;
 use super::qualify::{WrittenCosts, in_order_of_cost};
 use super::scope::{Clause, Scope};
 use super::typing::Operand;
-use super::Binder;
 use crate::syntax::{Inserted, Step, Verb};
 use crate::{BoundChange, Change, Declaration, Edit, Insert, Name, Scenario, Table, TableColumn, WhatIf};
 
@@ -100,7 +100,9 @@ impl Binder<'_> {
         self.typing.start_statement();
         let value = match value {
             Some(value) => self
-                .at_point_of(step, |binder| binder.cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario))
+                .at_point_of(step, |binder| {
+                    binder.cast_constant(value, (parameter.ty, parameter.max_chars), Clause::Scenario)
+                })
                 .map_err(|error| step.blame(error))?,
             None => parameter.default.clone(),
         };

@@ -242,7 +242,8 @@ impl Binder<'_> {
             _ => {
                 let names = merged_names(constraint, &scope, &right_scope);
                 let on;
-                (on, from_right) = merge(&mut scope, right_scope, &names, kept, &mut self.declarations, self.typing.dates)?;
+                (on, from_right) =
+                    merge(&mut scope, right_scope, &names, kept, &mut self.declarations, self.typing.dates)?;
                 (KeyEqualities::Using(names.into_iter().map(|name| name.text).collect(), on), Vec::new())
             }
         };
@@ -358,10 +359,12 @@ fn merge(
                 TextType::Varchar | TextType::TextOrVarchar if other.may_be_character() => unpadded(side.clone()),
                 _ => Ok(side.clone()),
             };
-            on.push(dates.call(
-                Function::Equal,
-                vec![beside(&left, of_left, of_right)?, beside(&right, of_right, of_left)?],
-            )?);
+            on.push(
+                dates.call(
+                    Function::Equal,
+                    vec![beside(&left, of_left, of_right)?, beside(&right, of_right, of_left)?],
+                )?,
+            );
             // Of 1 and 1.00, PostgreSQL's inner join shows the side that needs no cast, nor a limit lifted.
             let [is_left_plain, is_right_plain] =
                 [&left, &right].map(|side| side.ty().is_numeric() && declarations.of_bare(side).is_none());

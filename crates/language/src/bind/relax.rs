@@ -19,8 +19,8 @@ use crate::build::expr::{boolean_call, is_null, never_null_in, not};
 use crate::build::subqueries::Subqueries;
 use crate::limits::{MAX_OPERATORS, MAX_PARSER_DEPTH, too_complex};
 use crate::relaxable::{NewNames, Notes};
-use crate::syntax::start;
 use crate::stored_literal::with_plain_literals;
+use crate::syntax::start;
 use crate::{Name, Operator, OperatorKind, Relaxable, Select, Table, Wording, parse};
 
 /// Gives each operator its switch, while a relaxable query is being bound.
@@ -408,7 +408,9 @@ pub(super) fn named(text: &str, found: Vec<(Operator, OperatorLabel)>) -> Result
     let mut operators = Vec::new();
     for (operator, label) in found {
         let name = match label {
-            OperatorLabel::Conjuncts(conjuncts) => with_plain_literals(parse::as_written(text, &conjuncts)?.join(" AND ")),
+            OperatorLabel::Conjuncts(conjuncts) => {
+                with_plain_literals(parse::as_written(text, &conjuncts)?.join(" AND "))
+            }
             OperatorLabel::Words(words) => words,
         };
         operators.push(Operator { name, ..operator });

@@ -3,10 +3,10 @@
 use exact::{Code, Dates, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
+use super::Argument;
 use super::membership::{array_member, members_of};
 use super::misreading::Misreading;
 use super::scope::Clause;
-use super::Argument;
 use crate::syntax::start;
 use crate::{Coordinate, Parameter, Reading, string_literal};
 
@@ -220,7 +220,12 @@ impl<'a> Typing<'a> {
             | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => Some(text.clone()),
             other => return Err(Error::unsupported(format_args!("the literal {other}"))),
         };
-        Ok(Operand::Untyped(Untyped { text, argument: None, position, dates: crate::stored_literal::dates_of(&literal.value) }))
+        Ok(Operand::Untyped(Untyped {
+            text,
+            argument: None,
+            position,
+            dates: crate::stored_literal::dates_of(&literal.value),
+        }))
     }
 
     /// What the client has given for a placeholder such as `$1`.
@@ -234,9 +239,12 @@ impl<'a> Typing<'a> {
         if let Some(input) = self.point.iter().find(|input| input.name.eq_ignore_ascii_case(bare)) {
             return Ok(match input.reading {
                 Reading::Typed | Reading::Pending => Expr::Literal(input.value.clone(), input.ty).into(),
-                Reading::Untyped => {
-                    Operand::Untyped(Untyped { text: input.value.to_text(Type::Text), argument: None, position, dates: None })
-                }
+                Reading::Untyped => Operand::Untyped(Untyped {
+                    text: input.value.to_text(Type::Text),
+                    argument: None,
+                    position,
+                    dates: None,
+                }),
                 Reading::Open(parameter) => Expr::Parameter(parameter, input.ty).into(),
             });
         }

@@ -107,7 +107,8 @@ impl Binder<'_> {
         self.check_not_nested(call.arguments.iter().chain(&default))?;
         // PostgreSQL 15 looks for the row itself among the ties there, and gives NULL where the standard gives a value.
         if matches!(call.function, WindowFunction::LastValue | WindowFunction::NthValue)
-            && let Some(WindowFrame { unit: FrameUnit::Rows, exclusion: Exclusion::Ties, start, end, .. }) = &window.frame
+            && let Some(WindowFrame { unit: FrameUnit::Rows, exclusion: Exclusion::Ties, start, end, .. }) =
+                &window.frame
             && (matches!(start, FrameBound::Following(_)) || matches!(end, FrameBound::Preceding(_)))
         {
             return Err(Error::unsupported(format_args!("{name} with EXCLUDE TIES in ROWS beside the current one"))
@@ -253,7 +254,8 @@ impl Binder<'_> {
             CurrentRow => Ok(FrameBound::CurrentRow),
             Following(Some(offset)) => self.frame_offset(offset, unit, order).map(FrameBound::Following),
         };
-        let frame = WindowFrame { unit, start: bound(bounds.0)?, end: bound(bounds.1)?, exclusion, ..Default::default() };
+        let frame =
+            WindowFrame { unit, start: bound(bounds.0)?, end: bound(bounds.1)?, exclusion, ..Default::default() };
         let measures_instants = frame.measures_keys() && order[0].value.ty() == Type::Timestamptz;
         Ok(if measures_instants { WindowFrame { zone: self.typing.dates.zone, ..frame } } else { frame })
     }

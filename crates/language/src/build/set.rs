@@ -53,8 +53,7 @@ impl PlanBuilder {
             (_, false) => groups.filter(vec![present(&in_left), not(present(&in_right))]),
             (_, true) => {
                 let copies = if op == SetOperation::Intersect { Function::Least } else { Function::Subtract };
-                let series =
-                    Series::new(bigint(1), Expr::call(copies, vec![in_left, in_right])?, bigint(1));
+                let series = Series::new(bigint(1), Expr::call(copies, vec![in_left, in_right])?, bigint(1));
                 groups.series(self.column(Type::Int8), series)
             }
         };

@@ -126,7 +126,14 @@ impl<'a> Editor<'a> {
     }
 
     fn captured_at(&self, ty: exact::Type) -> Option<String> {
-        Some(self.wording.notes.dates.convert(&Value::Timestamp(self.wording.now?), Type::Timestamptz, ty).ok()?.to_sql(ty))
+        Some(
+            self.wording
+                .notes
+                .dates
+                .convert(&Value::Timestamp(self.wording.now?), Type::Timestamptz, ty)
+                .ok()?
+                .to_sql(ty),
+        )
     }
 
     fn filled(&self, name: &str) -> String {

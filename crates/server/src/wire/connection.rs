@@ -306,7 +306,8 @@ impl Connection {
     pub(super) async fn fetch(&mut self, running: Running, formats: &Formats, limit: u64) -> Result<Option<Running>> {
         let Running { mut cursor, mut entry } = running;
         self.conversation.backend.canceller.aim_at(&entry.account);
-        match entry.cover(cursor.send(&mut self.socket, Some(formats), self.conversation.session.dates(), limit)).await {
+        match entry.cover(cursor.send(&mut self.socket, Some(formats), self.conversation.session.dates(), limit)).await
+        {
             Ok(Some(tag)) => {
                 entry.end(Ok(cursor.sent));
                 self.answered = Some(entry);

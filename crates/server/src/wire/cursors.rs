@@ -117,10 +117,11 @@ impl Connection {
         let Running { mut cursor, mut entry } = self.resume(*suspended)?;
         self.conversation.backend.canceller.aim_at(&entry.account);
         let before = cursor.sent;
-        let has_ended = match entry.cover(cursor.send(&mut self.socket, formats, self.conversation.session.dates(), limit)).await {
-            Ok(tag) => tag.is_some(),
-            Err(stop) => return Err(stopped(entry, stop)),
-        };
+        let has_ended =
+            match entry.cover(cursor.send(&mut self.socket, formats, self.conversation.session.dates(), limit)).await {
+                Ok(tag) => tag.is_some(),
+                Err(stop) => return Err(stopped(entry, stop)),
+            };
         entry.end(Ok(cursor.sent));
         let rows = cursor.sent - before;
         let state = if has_ended { State::Done } else { self.suspend(Running { cursor, entry }) };

@@ -98,7 +98,9 @@ fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32, dates: Dates) -> Re
     } else if is_array(oid) {
         let member = Named::from_oid(oid).and_then(|array| member_oid(&array)).unwrap_or(0);
         let text =
-            bytes.map(|bytes| if is_binary { array_text(bytes, member, dates) } else { respelt(text(bytes)?, member, dates) });
+            bytes.map(
+                |bytes| if is_binary { array_text(bytes, member, dates) } else { respelt(text(bytes)?, member, dates) },
+            );
         return Ok(match declared_type(member) {
             Ok(Some(ty)) => Argument::Array(text.transpose()?, ty),
             _ => Argument::Untyped(text.transpose()?),

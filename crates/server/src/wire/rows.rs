@@ -89,7 +89,13 @@ impl Cursor {
     }
 
     /// Sends at most `limit` rows or, without formats, skips them. Gives the command tag if it came to the end.
-    pub async fn send(&mut self, socket: &mut Socket, formats: Option<&Formats>, dates: Dates, limit: u64) -> Result<Option<String>> {
+    pub async fn send(
+        &mut self,
+        socket: &mut Socket,
+        formats: Option<&Formats>,
+        dates: Dates,
+        limit: u64,
+    ) -> Result<Option<String>> {
         // Or the descriptions of many results without rows would pile up.
         if socket.is_full() {
             socket.flush().await?;
@@ -117,7 +123,14 @@ impl Cursor {
     }
 
     /// Appends a `DataRow` for each of the next so many rows.
-    fn write_rows(&self, rows: usize, formats: &Formats, dates: Dates, cells: &mut Cells, out: &mut Vec<u8>) -> exact::Result<()> {
+    fn write_rows(
+        &self,
+        rows: usize,
+        formats: &Formats,
+        dates: Dates,
+        cells: &mut Cells,
+        out: &mut Vec<u8>,
+    ) -> exact::Result<()> {
         for (index, column) in self.batch.columns.iter().map(|column| column.slice(self.next, rows)).enumerate() {
             match (formats.is_binary(index), self.types.get(index)) {
                 (true, Some(array)) if array.member().is_some() => {

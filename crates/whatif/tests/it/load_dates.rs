@@ -136,7 +136,7 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
         "ALTER TABLE t ADD later date DEFAULT CAST('01/04/' || '2026 ' || interval '1 hour' AS date)",
         "CREATE SCENARIO v AS (UPDATE t SET day = CAST(written || ' ' || interval '8 hours' AS timestamp)); TABLE v.n",
         "CREATE SCENARIO w AS (DELETE FROM t WHERE day = ANY (ARRAY[written]::date[])); TABLE w.n",
-        "CREATE SCENARIO x AS (DELETE FROM t USING what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$) q)",
+        "CREATE SCENARIO x AS (DELETE FROM t USING what_if('n', $$DELETE FROM t WHERE day = '01/04/2026'$$) q); RESET DateStyle; TABLE x.n",
         "SELECT ('01/04/' || '2026')::date FROM pg_database",
         "SELECT current_date = ANY ('{01/04/2026}') FROM pg_database",
     ] {
@@ -244,7 +244,7 @@ fn with_the_day_first_a_cast_refuses_an_ambiguous_value_wherever_it_is_written()
         &format!("SELECT * FROM why_not('c', $$day = '2026-01-04'$$, $${change}$$)"),
         &format!("{change}; COMMIT; TABLE v"),
         "REFRESH CAPTURE c",
-        "RESET DateStyle; REFRESH CAPTURE own",
+        "RESET DateStyle; REFRESH CAPTURE own; TABLE own",
     ] {
         let outcome = node.run(sql);
         assert!(outcome.contains("0A000") && outcome.contains("DateStyle DMY"), "{sql}: {outcome}");

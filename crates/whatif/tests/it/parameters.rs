@@ -162,7 +162,10 @@ fn a_sweeps_parameter_has_its_described_type_at_every_point() {
     for (sql, half) in [
         ("SWEEP $f IN (1.5, 2) SELECT 'n' || ($1 / $f)::numeric(2,1) || '!'", "n2.5!"),
         ("SWEEP $f IN (2, 1.5) SELECT 'n' || ($1 / $f)::numeric(2,1) || '!'", "n2.5!"),
-        ("WHAT IF (UPDATE t SET fee = $1 / $f) SWEEP $f IN (2, 1.5) SELECT 'n' || fee::numeric(2,1) || '!' FROM t", "n2.5!"),
+        (
+            "WHAT IF (UPDATE t SET fee = $1 / $f) SWEEP $f IN (2, 1.5) SELECT 'n' || fee::numeric(2,1) || '!' FROM t",
+            "n2.5!",
+        ),
         ("SWEEP $f IN (2, 1) SELECT 'n' || ($1 / $f)::numeric(2,1) || '!'", "n2.0!"),
     ] {
         let is_numeric = service.connect(0).unwrap().parameter_types(sql).unwrap() == Some(vec![NUMERIC]);

@@ -573,8 +573,9 @@ fn a_hidden_group_is_not_chosen_by_a_fraction_or_by_a_windows_order() {
     admin.execute("CREATE TABLE t AS SELECT 1::float8 AS f, 1.0 AS d, 1 AS n, 5 AS fee").unwrap();
     let outcomes = [("f", "FROM t GROUP BY f"), ("d", "FROM t GROUP BY d"), ("n", "OVER (ORDER BY n, fee) FROM t")]
         .map(|(key, rest)| {
-            let capture =
-                format!("CREATE CAPTURE {key} AS SELECT max(sum) FROM (SELECT sum(fee) {rest}) b ALLOW (ALL; UPDATE t SET fee)");
+            let capture = format!(
+                "CREATE CAPTURE {key} AS SELECT max(sum) FROM (SELECT sum(fee) {rest}) b ALLOW (ALL; UPDATE t SET fee)"
+            );
             admin.execute(&format!("{capture}; GRANT SELECT ON {key} TO ann")).unwrap();
             ["INSERT INTO t VALUES (1, 1, 1, 900)", &format!("UPDATE t SET {key} = 2"), "UPDATE t SET fee = fee * 2"]
                 .map(|step| {
@@ -697,7 +698,9 @@ fn whatever_the_query_all_lets_a_grantee_change_nothing() {
 #[test]
 fn a_grantee_changes_only_what_a_line_names() {
     let Company { mut admin, mut ann, mut bob, service: _service } = company(1);
-    admin.execute("CREATE TABLE rates AS SELECT region, 2 AS rate FROM customers; GRANT SELECT ON rates TO bob").unwrap();
+    admin
+        .execute("CREATE TABLE rates AS SELECT region, 2 AS rate FROM customers; GRANT SELECT ON rates TO bob")
+        .unwrap();
     let steps = ["UPDATE customers SET spent = 1", "DELETE FROM customers", "INSERT INTO customers VALUES (9)"];
     for (lines, allowed) in [
         ("ALL", [false; 3]),
@@ -706,7 +709,9 @@ fn a_grantee_changes_only_what_a_line_names() {
         ("ALL; UPDATE customers SET spent IN (5); DELETE FROM customers WHERE id > 2", [false; 3]),
     ] {
         let query = "SELECT sum(spent * rate) FROM customers JOIN rates USING (region)";
-        admin.execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW ({lines}); GRANT SELECT ON c TO ann, bob")).unwrap();
+        admin
+            .execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW ({lines}); GRANT SELECT ON c TO ann, bob"))
+            .unwrap();
         assert!(admin.notices.iter().any(|notice| notice.contains("ALL and SET *")), "{:?}", admin.notices);
         let code = |step| ann.run(&format!("WHAT IF ({step}) TABLE c")).unwrap().err().map(|failure| failure.code);
         assert_eq!(steps.map(code), allowed.map(|is| (!is).then(|| "42501".to_owned())), "{lines}");
@@ -759,7 +764,9 @@ fn a_price_that_ranks_and_groups_rows_is_scaled_whatever_its_type() {
             "SELECT count(price) FROM (SELECT *, row_number() OVER (PARTITION BY id) AS n FROM t) s WHERE n = 1",
         ] {
             admin
-                .execute(&format!("CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL; UPDATE t SET price); GRANT SELECT ON c TO ann"))
+                .execute(&format!(
+                    "CREATE OR REPLACE CAPTURE c AS {query} ALLOW (ALL; UPDATE t SET price); GRANT SELECT ON c TO ann"
+                ))
                 .unwrap();
             let failure = ann.run("WHAT IF (UPDATE t SET price = price * 2) TABLE c").unwrap().err();
             refused.extend(failure.map(|_| (ty, query)));

@@ -23,7 +23,8 @@ const ZONES: [(&str, &[&str]); 11] = [
     ("-9.5", &["2024-12-31"]),
     ("'UTC'", &["2023-03-26"]),
 ];
-const SPANS: [&str; 8] = ["1 day", "-1 day", "24 hours", "1 month", "-1 month 1 day", "1 day 30 minutes", "7 days", "1 year -2 hours"];
+const SPANS: [&str; 8] =
+    ["1 day", "-1 day", "24 hours", "1 month", "-1 month 1 day", "1 day 30 minutes", "7 days", "1 year -2 hours"];
 const UNITS: [&str; 7] = ["minute", "hour", "day", "week", "month", "quarter", "year"];
 const FIELDS: [&str; 8] = ["minute", "hour", "day", "dow", "week", "month", "year", "epoch"];
 
@@ -74,7 +75,12 @@ impl Draw {
             ),
             "clock" => (
                 &["clock", "TIMESTAMP '{text}'"],
-                &["({instant})::timestamp", "({instant} AT TIME ZONE 'UTC')", "({day} AT TIME ZONE 'Asia/Tokyo')", "nullif({clock}, {instant})"],
+                &[
+                    "({instant})::timestamp",
+                    "({instant} AT TIME ZONE 'UTC')",
+                    "({day} AT TIME ZONE 'Asia/Tokyo')",
+                    "nullif({clock}, {instant})",
+                ],
             ),
             "day" => (&["day", "DATE '{date}'"], &["({instant})::date", "date({instant})"]),
             "moment" => (&["{instant}", "{clock}", "{day}"], &[]),
@@ -107,7 +113,11 @@ impl Draw {
             other => panic!("nothing is drawn for {other}"),
         };
         let is_leaf = depth == 0 || calls.is_empty() || self.random.chance(30);
-        if is_leaf { self.of(leaves, depth.saturating_sub(usize::from(kind == "value"))) } else { self.of(calls, depth - 1) }
+        if is_leaf {
+            self.of(leaves, depth.saturating_sub(usize::from(kind == "value")))
+        } else {
+            self.of(calls, depth - 1)
+        }
     }
 
     fn query(&mut self) -> String {
@@ -175,8 +185,13 @@ fn random_statements_in_any_zone_are_answered_as_postgresql_does() -> Result<()>
         let other = draw.random.pick(&ZONES).0;
         both.said = vec![format!("-- seed {seed}")];
         both.run(&format!("SET TIME ZONE {zone}; SHOW TimeZone"));
-        both.run(&draw.of(&["CREATE TABLE t (id integer, at timestamptz DEFAULT '{text}', clock timestamp, day date, written text)"], 0));
-        let rows = (1..=12).map(|id| draw.of(&[&format!("({id}, '{{text}}', '{{text}}', '{{date}}', '{{text}}')")], 0)).join(", ");
+        both.run(&draw.of(
+            &["CREATE TABLE t (id integer, at timestamptz DEFAULT '{text}', clock timestamp, day date, written text)"],
+            0,
+        ));
+        let rows = (1..=12)
+            .map(|id| draw.of(&[&format!("({id}, '{{text}}', '{{text}}', '{{date}}', '{{text}}')")], 0))
+            .join(", ");
         both.run(&format!("INSERT INTO t VALUES {rows}; INSERT INTO t (id) VALUES (13)"));
         both.run("INSERT INTO t SELECT id + 20, at - (id % 4) * interval '1 hour' - (id % 2) * interval '24 hours', at, at, written FROM t");
         let line = draw.of(&["40,{text},{text},{date},{text}\n41,{text}:00,,,\n"], 0);
@@ -224,7 +239,16 @@ fn random_statements_in_any_zone_are_answered_as_postgresql_does() -> Result<()>
 fn the_present_and_the_setting_are_as_in_postgresql() -> Result<()> {
     let (service, oracle) = (Service::start(WHATIF, 1)?, Oracle::start()?);
     let mut both = Both { ours: service.connect(0)?, theirs: Connection::to_oracle(&oracle)?, said: vec![] };
-    for zone in ["'Pacific/Kiritimati'", "-12", "+14", "INTERVAL '-03:30' HOUR TO MINUTE", "'+05:45'", "'utc+3'", "CET", "LOCAL"] {
+    for zone in [
+        "'Pacific/Kiritimati'",
+        "-12",
+        "+14",
+        "INTERVAL '-03:30' HOUR TO MINUTE",
+        "'+05:45'",
+        "'utc+3'",
+        "CET",
+        "LOCAL",
+    ] {
         both.run(&format!("SET TIME ZONE {zone}; SELECT TIMESTAMPTZ '2026-07-01 00:00+00'"));
         both.run("SELECT current_date = now()::date, localtimestamp - (now() AT TIME ZONE 'UTC'), age(current_date)");
         both.run("SELECT (TIMESTAMPTZ '2026-01-31 11:30+00')::date, TIMESTAMPTZ '2026-02-01' FROM pg_database LIMIT 1");
@@ -239,7 +263,9 @@ fn the_present_and_the_setting_are_as_in_postgresql() -> Result<()> {
 /// Half past midnight on 1 February in Paris, and an hour before.
 fn with_two_calls() -> Loading {
     let mut node = Loading::start("at timestamptz, fee integer");
-    node.run("INSERT INTO t VALUES ('2026-01-31 23:30+00', 1), ('2026-01-31 22:30+00', 10); SET TIME ZONE 'Europe/Paris'");
+    node.run(
+        "INSERT INTO t VALUES ('2026-01-31 23:30+00', 1), ('2026-01-31 22:30+00', 10); SET TIME ZONE 'Europe/Paris'",
+    );
     node
 }
 
@@ -248,7 +274,13 @@ fn a_capture_keeps_its_zone_whatever_is_done_to_it() {
     let mut node = with_two_calls();
     node.run("CREATE CAPTURE c AS SELECT at::date AS day, sum(fee) FROM t WHERE at >= '2026-02-01' GROUP BY 1 ALLOW (UPDATE t SET fee BY ())");
     node.run("SET TIME ZONE 'America/Lima'");
-    for step in ["", "REFRESH CAPTURE c", "ALTER CAPTURE c ALLOW (DELETE FROM t; WHY NOT)", "PURGE TABLE t", "ALTER CAPTURE c REFRESH EVERY '1 hour'"] {
+    for step in [
+        "",
+        "REFRESH CAPTURE c",
+        "ALTER CAPTURE c ALLOW (DELETE FROM t; WHY NOT)",
+        "PURGE TABLE t",
+        "ALTER CAPTURE c REFRESH EVERY '1 hour'",
+    ] {
         assert_eq!(node.run(&format!("{step}; TABLE c")), "2026-02-01|1", "{step}");
         assert_eq!(node.run("WHAT IF (UPDATE t SET at = at + interval '1 hour') TABLE c"), "2026-02-01|11", "{step}");
         assert_eq!(node.run("SELECT stale FROM whatif.captures"), "f", "{step}");
@@ -271,12 +303,21 @@ fn a_view_and_a_named_scenario_keep_what_their_literals_meant() {
     node.run("CREATE VIEW february AS SELECT fee, '2026-02-01' AS label FROM t WHERE at >= '2026-02-01'");
     node.run("CREATE VIEW asked AS SELECT * FROM what_if('total', $$DELETE FROM t WHERE at < '2026-02-01'$$)");
     node.run("CREATE SCENARIO s AS (DELETE FROM t WHERE at < '2026-02-01')");
-    assert_eq!(node.run("SWEEP $from IN (TIMESTAMPTZ '2026-02-01', '2026-01-31 23:00') SELECT sum(fee) FROM t WHERE at >= $from"),
-        "2026-01-31 23:00:00+01|11 2026-02-01 00:00:00+01|1");
+    assert_eq!(
+        node.run(
+            "SWEEP $from IN (TIMESTAMPTZ '2026-02-01', '2026-01-31 23:00') SELECT sum(fee) FROM t WHERE at >= $from"
+        ),
+        "2026-01-31 23:00:00+01|11 2026-02-01 00:00:00+01|1"
+    );
     node.run("RESET TIME ZONE; CREATE VIEW over AS SELECT fee FROM february, (SELECT FROM t WHERE at > '2026-01-31 23:00') q");
     for zone in ["UTC", "Asia/Tokyo", "Europe/Paris"] {
         assert_eq!(node.run(&format!("SET TIME ZONE '{zone}'; TABLE february")), "1|2026-02-01");
-        for sql in ["TABLE over", "TABLE asked", "TABLE s.total", "REFRESH SCENARIO s; WHAT IF (SCENARIO s) SELECT sum(fee) FROM t"] {
+        for sql in [
+            "TABLE over",
+            "TABLE asked",
+            "TABLE s.total",
+            "REFRESH SCENARIO s; WHAT IF (SCENARIO s) SELECT sum(fee) FROM t",
+        ] {
             assert_eq!(node.run(sql), "1", "{sql} in {zone}");
         }
     }
