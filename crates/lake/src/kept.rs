@@ -1,7 +1,9 @@
 //! A type that was taken from some files must change no value of another. Nobody has chosen it, and it may be too narrow.
 
-use arrow::array::Array;
-use arrow::datatypes::DataType;
+use std::ops::Range;
+
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use exact::{Code, DateOrder, Error, Result, Type, Value, Vector};
 
 use crate::shape::Shape;
@@ -21,12 +23,38 @@ fn refusal(ty: Type, needed: Type) -> Error {
     ))
 }
 
+pub(crate) fn nanoseconds_refusal() -> Error {
+    Error::new(Code::TYPE_MISMATCH, "a time has only microseconds, which would change a value").with_hint(
+        "Create the table, and load it without INFER. Parquet's nanoseconds are then rounded down, and a text's to the \
+         nearest, which may be in the next month. A column of type text keeps a text's.",
+    )
+}
+
+/// Where a time's text has the digits that follow its microseconds.
+pub(crate) fn places_of_nanoseconds(text: &[u8], ty: Type) -> Option<Range<usize>> {
+    const PLACES: usize = 6;
+    if !ty.is_moment() && ty != Type::Time {
+        return None;
+    }
+    let colon = text.iter().position(|byte| *byte == b':')?;
+    let fraction = colon + text[colon..].iter().position(|byte| *byte == b'.')? + 1;
+    let digits = text[fraction..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+    (digits > PLACES).then_some(fraction + PLACES..fraction + digits)
+}
+
+fn check_places(text: &[u8], ty: Type) -> Result<()> {
+    let are_lost = places_of_nanoseconds(text, ty).is_some_and(|places| text[places].iter().any(|digit| *digit != b'0'));
+    if are_lost { Err(nanoseconds_refusal()) } else { Ok(()) }
+}
+
 fn differ(a: &Value, b: &Value) -> bool {
     !a.is_null() && !b.is_null() && a.compare(b).is_ne()
 }
 
 /// Fails if a field says more than the value of this type that has been read from it.
 pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
+    check_places(field, ty)?;
+    let field = field.trim_ascii();
     let has_only_a_clock = || field.iter().skip(11).all(|byte| b"0123456789:.".contains(byte));
     let text = || String::from_utf8_lossy(field);
     let is_inferred_a_text = || Shape::of(&text()) == Shape::Of(Type::Text);
@@ -61,8 +89,9 @@ fn ends_earlier_that_morning(text: &str) -> bool {
 
 /// As [`check_text`], of a folder's value, in which `month=01` is a number.
 pub fn check_folder(name: &str, text: &str, ty: Type, order: DateOrder) -> Result<()> {
-    let Some(error) = needed_by_folder(text, ty, order).map(|wide| refusal(ty, wide)) else { return Ok(()) };
-    Err(Error { message: format!("{}, in the folder {name}={text}", error.message), ..error })
+    check_places(&percent_encoding::percent_decode_str(text).collect::<Vec<_>>(), ty)
+        .and(needed_by_folder(text, ty, order).map_or(Ok(()), |wide| Err(refusal(ty, wide))))
+        .map_err(|error| Error { message: format!("{}, in the folder {name}={text}", error.message), ..error })
 }
 
 pub(crate) fn needed_by_folder(text: &str, ty: Type, order: DateOrder) -> Option<Type> {
@@ -88,6 +117,12 @@ pub fn check_foreign(array: &dyn Array, read: &Vector, order: DateOrder) -> Resu
         let texts = Vector::from_foreign(array, Type::Text)?;
         let mut texts = (0..array.len()).filter_map(|row| texts.value(row).to_text(Type::Text));
         return texts.try_for_each(|text| check_text(text.as_bytes(), read.ty, order));
+    }
+    if let DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Time64(TimeUnit::Nanosecond) = array.data_type() {
+        let nanos = arrow::compute::cast(array, &DataType::Int64).map_err(Error::internal)?;
+        if nanos.as_primitive::<Int64Type>().iter().flatten().any(|nanos| nanos % 1000 != 0) {
+            return Err(nanoseconds_refusal());
+        }
     }
     let is_widened = read.ty.is_float() && matches!(array.data_type(), DataType::Float16 | DataType::Float32);
     let Some(wide) = wider(read.ty).filter(|_| !is_widened && *array.data_type() != read.ty.arrow()) else {

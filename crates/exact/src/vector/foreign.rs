@@ -32,9 +32,7 @@ impl Vector {
             DataType::Float16 => return Vector::from_foreign_in(&convert(array, &DataType::Float32)?, ty, dates),
             DataType::Float32 if ty.is_numeric() => return as_printed(array.as_primitive::<Float32Type>(), ty),
             DataType::Float64 if ty.is_numeric() => return as_printed(array.as_primitive::<Float64Type>(), ty),
-            // Rounded up, the last instant of a day would fall on the next.
-            _ if ty == Type::Date => nearest(array, crate::Rounding::Floor)?,
-            _ => nearest(array, crate::Rounding::Nearest)?,
+            _ => nearest(array)?,
         };
         if vector.ty != Type::Text && vector.ty.coercion(ty).is_none_or(|coercion| coercion == Coercion::Explicit) {
             let message = format!("a column of type {} cannot hold the file's {}", ty.name(), vector.ty.name());
@@ -93,7 +91,7 @@ fn convert(array: &dyn Array, to: &DataType) -> Result<ArrayRef> {
 }
 
 /// A foreign array's values, in whichever of our types holds them.
-fn nearest(array: &dyn Array, of_nanoseconds: crate::Rounding) -> Result<Vector> {
+fn nearest(array: &dyn Array) -> Result<Vector> {
     use DataType::*;
     let own = |ty: Type| Ok::<_, Error>(Vector::from_arrow(&convert(array, &ty.arrow())?, ty));
     let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
@@ -148,7 +146,8 @@ fn nearest(array: &dyn Array, of_nanoseconds: crate::Rounding) -> Result<Vector>
                 TimeUnit::Second => Digits::from_narrow(longs()?).shifted(6),
                 TimeUnit::Millisecond => Digits::from_narrow(longs()?).shifted(3),
                 TimeUnit::Microsecond => Some(Digits::from_narrow(longs()?)),
-                TimeUnit::Nanosecond => Digits::from_narrow(longs()?).divide(&Digits::Constant(1000), of_nanoseconds),
+                // Rounded up, the last instant of a month would fall in the next.
+                TimeUnit::Nanosecond => Some(Digits::from_narrow(lanes::map(&longs()?, |nanos| nanos.div_euclid(1000)))),
             };
             moments(micros, Type::Timestamp)
         }

@@ -36,7 +36,8 @@ fn times_are_microseconds_in_utc() {
         stored(TimestampSecondArray::from(vec![1]).with_timezone("+05:00"), Type::Timestamptz),
         "1970-01-01 00:00:01+00"
     );
-    assert_eq!(stored(TimestampNanosecondArray::from(vec![1_500]), Type::Timestamp), "1970-01-01 00:00:00.000002");
+    assert_eq!(stored(TimestampNanosecondArray::from(vec![1_500]), Type::Timestamp), "1970-01-01 00:00:00.000001");
+    assert_eq!(stored(TimestampNanosecondArray::from(vec![-1]), Type::Timestamp), "1969-12-31 23:59:59.999999");
     assert_eq!(stored(TimestampNanosecondArray::from(vec![86_399_999_999_999]), Type::Date), "1970-01-01");
     assert_eq!(stored(TimestampNanosecondArray::from(vec![-1]), Type::Date), "1969-12-31");
     assert_eq!(stored(TimestampMillisecondArray::from(vec![-1]), Type::Date), "1969-12-31");

@@ -63,7 +63,11 @@ pub fn folder_value(name: &str, text: &str, ty: Type, dates: impl Into<Dates>) -
             Err(Error::new(Code::BAD_DATETIME, "an instant's date depends on a time zone that is not known")
                 .with_hint("Load it into a timestamptz column."))
         }
-        Ok(text) if !text.contains('\0') => dates.into().read(text, ty),
+        Ok(text) if !text.contains('\0') => {
+            // Rounded down, as a file's are.
+            let cut = crate::kept::places_of_nanoseconds(text.as_bytes(), ty).unwrap_or_default();
+            dates.into().read(&[&text[..cut.start], &text[cut.end..]].concat(), ty)
+        }
         _ => Err(Error::new(Code::new(b"22021"), "invalid byte sequence for encoding \"UTF8\"")),
     };
     value.map_err(|error| Error { message: format!("{}, in the folder {name}={text}", error.message), ..error })

@@ -5,6 +5,7 @@
 
 mod bounds;
 mod conventions;
+mod int96;
 mod pages;
 mod pandas;
 mod ranges;

@@ -26,6 +26,9 @@ pub(super) async fn read(
     let names = parquet.fields().iter().map(|field| field.name.as_str()).collect_vec();
     let mut target = with_folder_values(&target, &file.paths(), |column| !places_of(column, &names).is_empty())?;
     let places = target.find_among(&names).map_err(&in_file)?;
+    for place in places.iter().filter(|_| target.rules.keeps_values) {
+        parquet.check_nanoseconds(*place).await.map_err(&in_file)?;
+    }
     // Only these are fetched, and they come in the file's order.
     let wanted = places.iter().copied().sorted().collect_vec();
     let places = places.iter().map(|place| wanted.partition_point(|other| other < place)).collect();

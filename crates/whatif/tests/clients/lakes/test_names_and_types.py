@@ -406,3 +406,32 @@ class Folders(lake.LakeTest):
             self.notices.clear()
             self.run_sql(statement)
             self.assertIn("_late/a.parquet", " ".join(self.notices), statement)
+
+
+class Nanoseconds(lake.LakeTest):
+    LAST = "2026-01-31 23:59:59.999999"
+
+    def instants(self, last_digits: str) -> pa.Table:
+        return pa.table({"until": pa.array([self.LAST + last_digits]).cast(pa.timestamp("ns"))})
+
+    def test_they_are_rounded_down_in_rows_bounds_and_folders(self) -> None:
+        by_folder = folder_of()
+        (by_folder / f"until={self.LAST}999").mkdir()
+        pq.write_table(pa.table({"n": [1]}), by_folder / f"until={self.LAST}999/0.parquet")
+        of_spark = folder_of(self.instants("999"), use_deprecated_int96_timestamps=True)
+        for case, folder in enumerate([folder_of(self.instants("999")), of_spark, by_folder]):
+            self.run_sql(f"CREATE EXTERNAL TABLE lake{case} STORED AS parquet LOCATION '{folder}'")
+            self.run_sql(f"CREATE TABLE loaded{case} (until timestamp, n integer)")
+            self.run_sql(f"COPY loaded{case} FROM '{folder}' (FORMAT parquet, FILL_MISSING)")
+            for table in (f"lake{case}", f"loaded{case}"):
+                self.assertEqual(self.rows(f"SELECT until::text FROM {table} WHERE until < '2026-02-01'"), [(self.LAST,)])
+            self.assert_fails(f"COPY inferred FROM '{folder}' (FORMAT parquet, INFER)", "42804", "microseconds")
+
+    def test_infer_takes_them_only_if_they_are_zero(self) -> None:
+        far = pa.table({"until": pa.array([datetime(9999, 12, 31, 23, 59, 59, 999999), None])})
+        for rows, is_int96 in [(self.instants("000"), False), (self.instants("000"), True), (far, True)]:
+            folder = folder_of(rows, use_deprecated_int96_timestamps=is_int96)
+            self.run_sql(f"COPY inferred FROM '{folder}' (FORMAT parquet, INFER)")
+        self.assertEqual(self.rows("SELECT count(until), min(until)::text FROM inferred"), [(3, self.LAST)])
+        times = folder_of(pa.table({"at": pa.array([1], pa.time64("ns"))}))
+        self.assert_fails(f"COPY times FROM '{times}' (FORMAT parquet, INFER)", "42804", "microseconds")
