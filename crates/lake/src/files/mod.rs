@@ -18,7 +18,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use exact::{Code, Error, Result};
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -90,6 +91,16 @@ impl File {
         if is_same && self.bytes == found.bytes { Ok(()) } else { Err(self.changed()) }
     }
 
+    /// Fails if a file that is to be Parquet is empty: its writer has not finished, or it has been cut.
+    pub fn check_written(&self, bucket: Option<&str>) -> Result<()> {
+        if self.bytes > 0 {
+            return Ok(());
+        }
+        Err(Error::new(NO_SUCH_FILE, format!("file {} is empty", path_of(bucket, &self.key))).with_hint(
+            "Wait until it is written, or remove it. If it is a marker, name the data by a pattern that leaves it out.",
+        ))
+    }
+
     pub(crate) fn changed(&self) -> Error {
         Error::new(NO_SUCH_FILE, format!("\"/{}\" changed while it was loaded, or since it was listed", self.key))
             .with_hint("Nothing was changed. Try again once it is written.")
@@ -114,13 +125,9 @@ pub(crate) struct Listing {
     markers: Vec<File>,
     /// What the user must know of it.
     pub notices: Vec<String>,
-    /// The key of a file that was left out only for being empty.
-    pub unfinished: Option<String>,
-    /// That of an empty file which is named as the data are. Of texts, it is one without rows.
-    empty_like_data: Option<String>,
-    /// That of one which lacks an ending as the data do, and may as well be a marker.
-    empty_in_doubt: Option<String>,
-    /// That of the first which was left out, and is neither a marker nor a checksum.
+    /// Those that were left out only for being empty. Of texts, such a one has no rows.
+    empty: Vec<File>,
+    /// The key of the first file which was left out, and is neither a marker nor a checksum.
     pub passed_over: Option<String>,
 }
 
@@ -131,35 +138,38 @@ impl Stores {
     }
 
     /// One file, or those that are under a folder or match a pattern, by name. Also gives the notices that are due.
+    /// Parquet files that may have been emptied are among them, and fail [`File::check_written`].
     pub async fn list(&self, path: &str, is_parquet: bool) -> Result<(Vec<File>, Vec<String>)> {
         self.listing(path, is_parquet).await.map(|listing| (listing.files, listing.notices))
     }
 
     pub(crate) async fn listing(&self, path: &str, is_parquet: bool) -> Result<Listing> {
         let ((folder, glob), bucket) = (Glob::split(path)?, bucket_of(path)?);
-        let Listing {
-            mut files,
-            markers,
-            mut notices,
-            mut unfinished,
-            empty_like_data,
-            empty_in_doubt,
-            mut passed_over,
-        } = match on_s3(folder)? {
+        let Listing { mut files, markers, mut notices, empty, passed_over } = match on_s3(folder)? {
             Some((bucket, key)) => Bucket::new(self, bucket)?.list(key, glob).await?,
             None => local::list(self, folder, glob).await?,
         };
+        if is_parquet {
+            let emptied = selection::emptied(empty, &files);
+            files.extend(self.without_folders(bucket, emptied).await?);
+        }
         in_order(&mut files);
         notices.splice(..0, commits::keep_committed(self, bucket, &mut files, &markers).await?);
         if files.is_empty() {
             let error = Error::new(NO_SUCH_FILE, format!("there are no files at \"{path}\""));
             return Err(Error { hint: notices.into_iter().next(), ..error });
         }
-        if let Some(key) = empty_like_data.as_ref().or(empty_in_doubt.as_ref()).filter(|_| is_parquet) {
-            notices.push(format!("empty files are not loaded, such as \"{}\"", path_of(bucket, key)));
-            if empty_like_data.is_some() { &mut unfinished } else { &mut passed_over }.get_or_insert(key.clone());
-        }
-        Ok(Listing { files, markers, notices, unfinished, empty_like_data, empty_in_doubt, passed_over })
+        Ok(Listing { files, markers, notices, empty: vec![], passed_over })
+    }
+
+    /// A listing of S3 gives the empty object `2026/`, which stands for a folder, as `2026`. No object has that key.
+    async fn without_folders(&self, bucket: Option<&str>, empty: Vec<File>) -> Result<Vec<File>> {
+        const REQUESTS_AT_ONCE: usize = 32;
+        let Some(bucket) = bucket else { return Ok(empty) };
+        let bucket = &Bucket::new(self, bucket)?;
+        let if_there = |file: File| async move { Ok::<_, Error>(bucket.has(&file.key).await.map_err(unreadable)?.then_some(file)) };
+        let found = stream::iter(empty).map(if_there).buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await?;
+        Ok(found.into_iter().flatten().collect())
     }
 
     /// By name, the files directly in a folder whose names are wanted, whether or not they look like data.

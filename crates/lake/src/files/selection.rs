@@ -19,6 +19,9 @@ const TEMPORARY: &str = "_tmp.";
 const UNFINISHED: &str = "._COPYING_";
 /// A file of these kinds is never empty, unless its writing has failed.
 const FRAMED: [&str; 7] = ["gz", "gzip", "zst", "zstd", "bz2", "xz", "parquet"];
+const PARQUET: [&str; 4] = ["parq", "pq", "pqt", "snappy"];
+/// EMR's stand-in for a folder on S3.
+const FOLDER: &str = "$folder$";
 const NAMES_SHOWN: usize = 5;
 
 pub fn is_never_empty(key: &str) -> bool {
@@ -29,24 +32,21 @@ fn is_marker(name: &str) -> bool {
     MARKERS.contains(&name) || commits::is_marker(name) || name.starts_with(TEMPORARY)
 }
 
-/// A pattern for the names that one writer gives to its data, such as `*.parq`, `part-#` or Hive's `#`. No marker has it.
-fn family_of(name: &str) -> String {
-    let is_number = |part: &str| part.chars().all(|sign| sign.is_ascii_digit() || sign == '-');
-    match (name.rsplit_once('.'), name.split_once(|sign: char| sign.is_ascii_digit())) {
-        (Some((_, ending)), _) if !is_number(ending) => format!("*.{ending}"),
-        (Some((stem, _)), _) if is_never_empty(stem) => family_of(stem),
-        // On S3 it may stand for an empty folder of a year or a day.
-        _ if is_number(name) => "?".repeat(name.len()),
-        // A UUID may begin with letters. `2026_$folder$` and `2026_DONE` are markers.
-        (_, Some((start, rest))) if !rest.contains(|sign| matches!(sign, '$' | 'G'..='Z')) => {
-            format!("{}#", start.trim_end_matches(|sign: char| sign.is_ascii_hexdigit()))
-        }
-        // Such as `sales_#_Q#`.
-        _ => {
-            let signs = name.chars().map(|sign| if sign.is_ascii_digit() { '#' } else { sign });
-            signs.dedup_by(|a, b| [*a, *b] == ['#'; 2]).collect()
-        }
+/// What follows a name's last dot. A number, as in `sales.20260301` and `north.parquet.1`, is no ending.
+fn ending_of(file: &File) -> Option<&str> {
+    file.name().split('.').skip(1).filter(|part| part.contains(char::is_alphabetic)).last()
+}
+
+/// Those of some empty files that may have been Parquet files like the `data`: all but those that lack an ending which all data has.
+pub(super) fn emptied(mut empty: Vec<File>, data: &[File]) -> Vec<File> {
+    let is_parquets = |ending: &str| PARQUET.iter().chain(&FRAMED).any(|known| known.eq_ignore_ascii_case(ending));
+    let endings: Option<BTreeSet<_>> = data.iter().map(ending_of).collect();
+    if let Some(endings) = endings.filter(|endings| !endings.is_empty()) {
+        // `sales.north` has no ending that tells of `sales.south`.
+        let are_known = endings.iter().copied().all(is_parquets);
+        empty.retain(|file| ending_of(file).is_some_and(|ending| !are_known || is_parquets(ending)));
     }
+    empty
 }
 
 /// The first of so many names, for a notice.
@@ -67,9 +67,8 @@ pub(super) struct Selection {
     /// Some of the names.
     left_out: Vec<String>,
     left_out_count: usize,
-    empty: BTreeSet<String>,
-    /// Empty, under a name that does not tell whether it should be.
-    maybe_texts: Vec<File>,
+    /// Those that would be taken if they had any bytes.
+    empty: Vec<File>,
     passed_over: Option<String>,
 }
 
@@ -84,8 +83,7 @@ impl Selection {
             lakes: BTreeMap::new(),
             left_out: vec![],
             left_out_count: 0,
-            empty: BTreeSet::new(),
-            maybe_texts: vec![],
+            empty: vec![],
             passed_over: None,
         }
     }
@@ -110,26 +108,25 @@ impl Selection {
         if !is_named {
             return Ok(false);
         }
-        if file.bytes == 0 && !is_never_empty(below) {
-            if !self.is_no_data(below) && self.maybe_texts.len() < MAX_FILES {
-                self.maybe_texts.push(file);
-            }
+        let is_data = !self.is_no_data(below);
+        let is_told = if file.bytes == 0 { is_never_empty(below) } else { !is_data };
+        if is_told {
+            self.leave_out(&file.key);
+        }
+        if !is_data || (file.bytes == 0 && file.key.ends_with(FOLDER)) {
             return Ok(false);
         }
-        if file.bytes == 0 || self.is_no_data(below) {
-            if !self.is_no_data(below) {
-                self.empty.insert(file.key.clone());
-            }
-            self.leave_out(&file.key);
-            return Ok(false);
+        if file.bytes == 0 {
+            self.empty.push(file);
+            return self.check_count().map(|()| false);
         }
         self.files.push(file);
         self.check_count().map(|()| true)
     }
 
     fn check_count(&self) -> Result<()> {
-        // A job leaves two markers.
-        if self.files.len().max(self.markers.len() / 2) > MAX_FILES {
+        // A job leaves two markers, and on S3 each folder may have an empty object.
+        if self.files.len().max(self.markers.len() / 2).max(self.empty.len() / 4) > MAX_FILES {
             let message = format!("the path names more than {MAX_FILES} files");
             return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Load its folders one by one."));
         }
@@ -180,8 +177,11 @@ impl Selection {
         let (doubtful, mut files): (Vec<_>, Vec<_>) =
             std::mem::take(&mut self.files).into_iter().partition(|file| file.name().starts_with('_'));
         let endings: BTreeSet<_> = files.iter().map(ending).collect();
+        let is_data =
+            |file: &File| !file.name().starts_with('_') || endings.is_empty() || endings.contains(&ending(file));
+        self.empty.retain(is_data);
         for file in doubtful {
-            if endings.is_empty() || endings.contains(&ending(&file)) {
+            if is_data(&file) {
                 files.push(file);
             } else {
                 self.leave_out(&file.key);
@@ -194,32 +194,16 @@ impl Selection {
         }
         drop(folders);
         // On S3, an empty object may stand for a folder.
-        let folders: BTreeSet<_> =
-            files.iter().flat_map(|file| file.key.match_indices('/').map(|(slash, _)| &file.key[..slash])).collect();
-        let is_folder = |key: &str| folders.contains(key);
-        self.empty.retain(|key| !is_folder(key));
-        let kind = |file: &File| family_of(file.name());
-        let kinds: BTreeSet<_> = files.iter().map(kind).collect();
-        let like_data = self.maybe_texts.iter().filter(|file| kinds.contains(&kind(file))).map(|file| &file.key);
-        let empty_like_data = like_data.sorted().find(|key| !is_folder(key)).cloned();
-        let lacks_ending = |kind: &String| !kind.starts_with("*.");
-        let data_lack_endings = kinds.iter().any(lacks_ending);
-        let may_be_data = |file: &&File| {
-            data_lack_endings && lacks_ending(&kind(file)) && !file.key.ends_with("$folder$") && !is_folder(&file.key)
-        };
-        // Markers are mostly in capitals.
-        let likeliest = self.maybe_texts.iter().filter(may_be_data);
-        let likeliest = likeliest.min_by_key(|file| (!file.name().contains(char::is_lowercase), &file.key));
-        let empty_in_doubt = likeliest.map(|file| file.key.clone());
+        let keys = files.iter().chain(&self.empty).map(|file| &file.key);
+        let folders: BTreeSet<_> = keys.flat_map(|key| key.match_indices('/').map(|(slash, _)| &key[..slash])).collect();
+        let empty = self.empty.iter().filter(|file| !folders.contains(file.key.as_str())).cloned().collect();
         let names = some_names(self.left_out.iter().map(String::as_str), self.left_out_count);
         let notice = names.map(|names| format!("not taken for data, and not loaded: {names}"));
         Ok(Listing {
             files,
             markers: self.markers,
             notices: notice.into_iter().collect(),
-            unfinished: self.empty.pop_first(),
-            empty_like_data,
-            empty_in_doubt,
+            empty,
             passed_over: self.passed_over,
         })
     }

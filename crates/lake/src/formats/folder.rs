@@ -4,13 +4,13 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use exact::{Bounds, DateOrder, Error, Result, Type};
+use exact::{Bounds, DateOrder, Result, Type};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::{Contents, Location, identity_of, several_at_once};
 use crate::columns::{Columns, LakeColumn, Place, common_type, is_lossless};
-use crate::files::{Listing, NO_SUCH_FILE, Stores, bucket_of, folder_value, folder_values, path_of};
+use crate::files::{Listing, Stores, bucket_of, folder_value, folder_values, path_of};
 use crate::lakes::Reading;
 use crate::names::places_of;
 use crate::parquet_file::{ParquetFile, StoredField};
@@ -39,13 +39,9 @@ pub(crate) type Outlines = HashMap<Object, Arc<Outline>>;
 
 impl State {
     pub(super) async fn of(stores: &Stores, location: &Location) -> Result<State> {
-        let (Listing { files, notices, unfinished, passed_over, .. }, bucket) =
+        let (Listing { files, notices, passed_over, .. }, bucket) =
             (stores.listing(&location.path, true).await?, bucket_of(&location.path)?);
-        // A load tells of it once. A table would go on giving fewer rows to those who were never told.
-        if let Some(key) = unfinished {
-            return Err(Error::new(NO_SUCH_FILE, format!("file {} is empty", path_of(bucket, &key)))
-                .with_hint("Wait until it is written, or remove it."));
-        }
+        files.iter().try_for_each(|file| file.check_written(bucket))?;
         let files = files.into_iter().map(|file| Object { bucket: bucket.map(str::to_owned), file }).collect();
         Ok(State { files, notices, passed_over: passed_over.map(|key| path_of(bucket, &key)) })
     }

@@ -91,6 +91,9 @@ impl Files {
     }
 
     async fn open(&self, loader: &Loader, file: &File) -> Result<Arc<dyn Content>> {
+        if self.options.format == Format::Parquet {
+            file.check_written(self.bucket.as_deref())?;
+        }
         loader.stores().open(self.bucket.as_deref(), file).await
     }
 

@@ -226,35 +226,41 @@ class ParquetFolders(lake.LakeTest):
         Path(table.path, "-first.parquet").write_bytes(b"")
         self.assert_fails("TABLE t", "58P01", "-first.parquet is empty")
 
-    def test_an_empty_file_that_is_named_as_the_data_are_is_an_error(self):
-        for name, full, empty in [
-            ("hive", "000000_0", "000001_0"),
-            ("inserted", "000000_0", "000000_0_copy_1"),
-            ("parts", "part-9", "part-10"),
-            ("daily", "sales.20260301", "sales.20260302"),
-            ("rotated", "north.parquet.1", "south.parquet.1"),
-            ("quarters", "sales_2026_Q1", "sales_2026_Q2"),
-            ("dask", "a.parq", "part.parq"),
-        ]:
+    def test_an_empty_file_that_may_have_been_data_is_an_error(self) -> None:
+        for case, (full, empty) in enumerate([
+            ("000000_0", "000001_0"),
+            ("000000_0", "000000_0_copy_1"),
+            ("000000_0", "READY"),
+            ("part-9", "part-10"),
+            ("9", "10"),
+            ("uk_2026", "fr_2026"),
+            ("uk_2026", "fr.parquet"),
+            ("uk_2026", "day=2/_unassigned"),
+            ("sales.20260301", "sales.20260302"),
+            ("north.20260301", "south.20260301"),
+            ("north.parquet.1", "south.parquet.2"),
+            ("sales.north", "sales.south"),
+            ("sales_2026_Q1", "sales_2026_Q2"),
+            ("a.parq", "part.parq"),
+            ("a.parquet", "b.PARQ"),
+        ]):  # fmt: skip
             table = Parquet(FOLDER, numbers(1))
             Path(*table.data_files()).rename(Path(table.path, full))
-            for marker in ("READY", "_SUCCESS", "done.flag", "COMPLETE", "done.20260301", "2026", "1_$folder$", "1_DONE"):
+            for marker in ("_SUCCESS", ".done", "1_$folder$", "_started_1"):
                 Path(table.path, marker).touch()
-            self.attach(name, table)
-            self.assertEqual(self.rows(f"TABLE {name}"), [(0,)])
+            self.attach(f"t{case}", table)
+            self.assertEqual(self.rows(f"TABLE t{case}"), [(0,)])
+            Path(table.path, empty).parent.mkdir(exist_ok=True)
             Path(table.path, empty).touch()
-            self.assert_fails(f"TABLE {name}", "58P01", f"{empty} is empty")
-            self.run_sql(f"COPY loaded FROM '{table.path}' (FORMAT parquet, INFER)")
-            self.assertTrue(any(empty in notice for notice in self.notices))
+            self.assert_fails(f"TABLE t{case}", "58P01", f"{empty} is empty")
+            self.assert_fails(f"COPY loaded FROM '{table.path}' (FORMAT parquet, INFER)", "58P01", f"{empty} is empty")
 
-    def test_an_empty_file_that_may_be_data_or_a_marker_is_told_of(self) -> None:
+    def test_an_empty_file_without_the_ending_of_all_data_is_a_marker(self) -> None:
         table = Parquet(FOLDER, numbers(1))
-        Path(*table.data_files()).rename(Path(table.path, "uk_2026"))
+        for marker in ("READY", "_DONE", "done.flag", "done.20260301", "2026", "rows.parquet.done"):
+            Path(table.path, marker).touch()
         self.attach("t", table)
-        for empty in ("_SUCCESS", "done.flag", "1_$folder$", "READY", "fr_2026"):
-            Path(table.path, empty).touch()
-        self.assertEqual(self.run_sql("TABLE t").fetchall(), [(0,)])
-        self.assertTrue(any("fr_2026" in notice for notice in self.notices))
+        self.assertEqual(self.rows("TABLE t"), [(0,)])
 
     def test_a_page_with_a_wrong_checksum_is_an_error(self):
         table = Parquet(FOLDER, numbers(1))
