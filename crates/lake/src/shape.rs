@@ -41,7 +41,7 @@ impl Shape {
         if shape == Shape::Of(Type::Numeric) && has_twins() { Shape::Of(Type::Text) } else { shape }
     }
 
-    pub(crate) fn of(text: &str) -> Shape {
+    pub fn of(text: &str) -> Shape {
         let is_digits = |part: &str| part.bytes().all(|byte| byte.is_ascii_digit());
         let unsigned = text.strip_prefix('-').unwrap_or(text);
         let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));

@@ -77,7 +77,8 @@ pub(crate) async fn stage(
     };
     let (mut files, notices) = Files::list(loader, path, &copy.options).await?;
     notices.into_iter().for_each(|notice| call.notice(notice));
-    let table = files.choose(call, table, copy.reload)?;
+    let (table, before) = files.choose(call, table, copy.reload)?;
+    files.agree_on_header(loader, before, &load.target).await?;
     if !files.files.is_empty() && !exchange::is_worthwhile(loader, &load, &files) {
         return Ok((directly(load, files).await?, table));
     }

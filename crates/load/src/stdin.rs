@@ -51,7 +51,7 @@ impl CopyIn {
         let pieces = ReceiverStream::new(received).boxed();
         let batches = match options.format {
             Format::Text | Format::Csv => {
-                delimited::read(&loader, pieces, vec![], options.clone(), load.target.clone())
+                delimited::read(&loader, pieces, vec![], options.clone(), None, load.target.clone())
             }
             Format::Binary => crate::binary::read(pieces, load.target.clone()),
             Format::Parquet => crate::files::sent::read_parquet(pieces, load.target.clone()),

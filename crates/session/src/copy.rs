@@ -19,7 +19,7 @@ pub(crate) async fn from(call: &Call, loader: &Loader, scope: &Scope, copy: &Cop
     if !copy.infers() || copy.options.format == Format::Binary || scope.stored.contains_key(&copy.table.text) {
         return load::copy(call, loader, scope, copy).await;
     }
-    let (table, copy) = load::infer(loader, copy).await?;
+    let (table, copy) = load::infer(call, loader, copy).await?;
     definition::create_table(call, &copy.creation_of(table)?).await?;
     let mut scope = Scope::default();
     scope.add(&call.transaction, [copy.table.text.clone()]).await?;

@@ -2,8 +2,9 @@
 //!
 //! What is guessed here goes into an error, and never decides how a value is loaded.
 
-use exact::{Error, Type};
+use exact::{DateOrder, Error, Type};
 use itertools::Itertools;
+use lake::Shape;
 use language::Header;
 
 use super::chunks::Chunk;
@@ -29,7 +30,22 @@ impl Cause {
             .with_hint(format!("Load it with {}.", options.join(", ")))
     }
 
-    fn add_delimiter(&mut self, declared: &Dialect, found: u8) {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// So many records come `before` it.
+    pub fn add_header(&mut self, before: usize, line: u64) {
+        let skip = (before > 0).then(|| format!("SKIP {}", line - 1));
+        self.0.push((format!("line {line} is the header"), skip.into_iter().chain(["HEADER".into()]).join(", ")));
+    }
+
+    pub fn add_start(&mut self, line: u64) {
+        let skip = format!("SKIP {}, and with HEADER only if that line is one", line - 1);
+        self.0.push((format!("the table starts at line {line}"), skip));
+    }
+
+    pub fn add_delimiter(&mut self, declared: &Dialect, found: u8) {
         if let Some((_, name, sql)) = DELIMITERS.iter().find(|(byte, ..)| *byte == found && found != declared.delimiter)
         {
             let format = if declared.quoting.is_none() { "FORMAT csv, " } else { "" };
@@ -39,7 +55,7 @@ impl Cause {
 }
 
 /// The declared dialect, and then those that may have been meant.
-fn dialects(declared: &Dialect) -> impl Iterator<Item = Dialect> {
+pub(super) fn dialects(declared: &Dialect) -> impl Iterator<Item = Dialect> + Clone {
     let quoting = declared.quoting.or(Some(Quoting { quote: b'"', escape: b'"' }));
     [declared.clone()].into_iter().chain(DELIMITERS.map(|(delimiter, ..)| Dialect {
         delimiter,
@@ -49,7 +65,7 @@ fn dialects(declared: &Dialect) -> impl Iterator<Item = Dialect> {
 }
 
 /// The first records, each with its line.
-fn records(chunk: &Chunk, dialect: &Dialect) -> Vec<(u64, Vec<String>)> {
+pub(super) fn records(chunk: &Chunk, dialect: &Dialect) -> Vec<(u64, Vec<String>)> {
     let mut reader = Reader::new(&chunk.bytes, dialect);
     let record = |_| {
         reader.go_to_record(usize::MAX);
@@ -87,8 +103,7 @@ pub(super) fn header_elsewhere(head: &Chunk, declared: &Dialect, header: Header,
     let mut cause = Cause::default();
     cause.add_delimiter(declared, delimiter);
     if before > 0 || header == Header::Absent {
-        let skip = (before > 0).then(|| format!("SKIP {}", line - 1));
-        cause.0.push((format!("line {line} is the header"), skip.into_iter().chain(["HEADER".into()]).join(", ")));
+        cause.add_header(before, line);
     }
     (!cause.0.is_empty()).then_some(cause)
 }
@@ -107,37 +122,48 @@ pub(super) fn first_row(rest: &Chunk, declared: &Dialect, fields: usize) -> Opti
     let mut cause = Cause::default();
     cause.add_delimiter(declared, delimiter);
     if before > 0 {
-        cause.0.push((
-            format!("the table starts at line {line}"),
-            format!("SKIP {}, and with HEADER only if that line is one", line - 1),
-        ));
+        cause.add_start(line);
     }
     (!cause.0.is_empty()).then_some(cause)
 }
 
-/// If a record is all one field, which has another delimiter.
-pub(super) fn lone_field(record: &[String], declared: &Dialect) -> Option<Cause> {
-    let [field] = record else { return None };
-    let mut cause = Cause::default();
-    cause.add_delimiter(declared, DELIMITERS.iter().find(|(byte, ..)| field.as_bytes().contains(byte))?.0);
-    (!cause.0.is_empty()).then_some(cause)
+pub(crate) fn stands_for_null(text: &str) -> bool {
+    NULL_SPELLINGS.iter().any(|null| null.eq_ignore_ascii_case(text.trim()))
+}
+
+/// Whether a person would take it for a number or a date, as she would `(1,249.50)`, `9.90 EUR` and `1 Apr 2026`.
+pub(crate) fn is_figure(text: &str) -> bool {
+    let is_currency = |word: &str| word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_uppercase());
+    let is_bare = text.split_whitespace().all(|word| is_currency(word) || !word.contains(char::is_alphabetic));
+    text.contains(|sign: char| sign.is_ascii_digit())
+        && (is_bare || Shape::of(text.trim()) != Shape::Of(Type::Text) || is_date(text))
+}
+
+fn is_date(text: &str) -> bool {
+    [DateOrder::MonthFirst, DateOrder::DayFirst].iter().any(|order| order.read(text, Type::Timestamp).is_ok())
+}
+
+/// What would read a value that is no plain number and no date of ISO 8601.
+pub(crate) fn way_to_read(text: &str) -> Option<String> {
+    Some(match text {
+        "" => "A quoted empty field is an empty text. FORCE_NULL (column) reads it as NULL.".into(),
+        _ if stands_for_null(text) => format!("If it stands for no value, load the file with NULL '{text}'."),
+        _ if !is_figure(text) || text.trim().parse::<f64>().is_ok() => return None,
+        _ if is_date(text) => "If it is a date, create the table with a column of that type, and SET DateStyle.".into(),
+        _ => {
+            "A number can have no thousands separators and no unit. DECIMAL_SEPARATOR ',' reads a decimal comma.".into()
+        }
+    })
 }
 
 /// The error of a value that is none of this type, with the option that would read it.
 pub(super) fn of_value(error: Error, value: &[u8], is_quoted: bool, ty: Type) -> Error {
     let text = String::from_utf8_lossy(value);
-    let is_figure = text.contains(|c: char| c.is_ascii_digit()) && !text.contains(char::is_alphabetic);
-    let hint = match text.to_lowercase().trim() {
+    let is_spelling = stands_for_null(&text) || (ty.is_number() && error.code == exact::Code::BAD_TEXT && !is_date(&text));
+    let hint = match way_to_read(&text).filter(|_| is_spelling) {
         _ if error.code == BAD_ENCODING => return not_in("UTF8"),
-        "" if is_quoted && text.is_empty() => {
-            "A quoted empty field is an empty text. FORCE_NULL (column) reads it as NULL.".into()
-        }
-        null if NULL_SPELLINGS.contains(&null) => {
-            format!("If it stands for no value, load the file with NULL '{text}'.")
-        }
-        _ if ty.is_number() && is_figure && error.code == exact::Code::BAD_TEXT && text.parse::<f64>().is_err() => {
-            "A number can have no thousands separators and no unit. DECIMAL_SEPARATOR ',' reads a decimal comma.".into()
-        }
+        _ if text.is_empty() && !is_quoted => "If it stands for no value, load the file with NULL ''.".into(),
+        Some(way) => way,
         _ if ty.is_integer() && text.ends_with(".0") => {
             "pandas writes integers so if some are missing. Give its column the type Int64, or load it into a numeric."
                 .into()

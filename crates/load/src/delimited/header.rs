@@ -3,11 +3,14 @@
 //! PostgreSQL passes over a header, and so loads `rate,fee` into `(fee, rate)` by place. Here a header is believed: no
 //! field goes into one column while the header gives it the name of another.
 
+use std::collections::BTreeMap;
+
 use exact::{Error, Result};
 use itertools::Itertools;
 use lake::places_of;
 use language::Header;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 
 use super::chunks::Chunk;
 use super::diagnosis;
@@ -24,17 +27,42 @@ pub(super) struct Columns {
     pub target: Target,
     /// For each field, which of the target's given columns it is, if any.
     pub of_fields: Vec<Option<usize>>,
+    /// For the position of each column that the header has a field for, that field.
+    pub headings: BTreeMap<usize, String>,
+}
+
+/// What one file's header has called the columns. It is taken by place, so the load's other files must call them the same.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Headings {
+    pub origin: String,
+    pub by_position: BTreeMap<usize, String>,
+}
+
+impl Headings {
+    pub(super) fn check(&self, columns: &Columns) -> Result<()> {
+        let pairs = columns.headings.iter().filter_map(|(at, own)| Some((at, own, self.by_position.get(at)?)));
+        let Some((position, own, other)) = pairs.into_iter().find(|(_, own, other)| places_of(other, &[own]).is_empty())
+        else {
+            return Ok(());
+        };
+        let (origin, column) = (&self.origin, &columns.target.table.columns[*position].name);
+        let message = format!("the header has \"{own}\" for column \"{column}\", where {origin} has \"{other}\"");
+        Err(malformed(message).with_hint(
+            "No rows were loaded. HEADER BY NAME takes each file's columns by their names, and FILL_MISSING lets it lack \
+             some. SKIP 1, in place of HEADER, takes them by their places.",
+        ))
+    }
 }
 
 impl Columns {
     fn by_place(target: Target) -> Columns {
-        Columns { of_fields: (0..target.positions.len()).map(Some).collect(), target }
+        Columns { of_fields: (0..target.positions.len()).map(Some).collect(), target, headings: BTreeMap::new() }
     }
 
     fn by_name(mut target: Target, names: &[&str]) -> Result<Columns> {
         let places = target.find_among(names)?;
         let of_fields = (0..names.len()).map(|field| places.iter().position(|place| *place == field)).collect();
-        Ok(Columns { target, of_fields })
+        Ok(Columns { target, of_fields, headings: BTreeMap::new() })
     }
 }
 
@@ -58,10 +86,7 @@ pub(super) fn read(
         }
         return Ok((Columns::by_place(with_folder_values(target, paths, |_| true)?), head.clone()));
     }
-    if is_json(reader.line()) {
-        let hint = "Save it as CSV or Parquet. Without HEADER, each line is read as a row of text.";
-        return Err(target.refusal(malformed("it is JSON, not a header").with_hint(hint), format_args!("line {line}")));
-    }
+    refuse_json(reader.line(), header).map_err(|error| target.refusal(error, format_args!("line {line}")))?;
     let columns = reader.names().and_then(|names| {
         if target.count_among(&names) == 0 && reader.rest().trim_ascii().is_empty() {
             target.remarks.note(format!("line {line} names none of the columns, and is passed over as the header"));
@@ -80,7 +105,10 @@ pub(super) fn read(
                 .into_iter()
                 .fold(error, |error, cause| cause.explain(error))
         };
-        columns(&names.iter().map(String::as_str).collect_vec(), header, target, paths).map_err(explain)
+        let columns = columns(&names.iter().map(String::as_str).collect_vec(), header, target, paths).map_err(explain)?;
+        let positions = columns.of_fields.iter().map(|given| Some(columns.target.positions[(*given)?]));
+        let headings = positions.zip(names).filter_map(|(position, name)| Some((position?, name))).collect();
+        Ok(Columns { headings, ..columns })
     });
     let columns = columns.map_err(|error| target.refusal(error, format_args!("line {line}")))?;
     Ok((
@@ -89,8 +117,13 @@ pub(super) fn read(
     ))
 }
 
-fn is_json(line: &[u8]) -> bool {
-    matches!(line.trim_ascii_start(), [b'[' | b'{', ..]) && serde_json::from_slice::<IgnoredAny>(line).is_ok()
+pub(super) fn refuse_json(line: &[u8], header: Header) -> Result<()> {
+    let may_be_json = header != Header::Absent && matches!(line.trim_ascii_start(), [b'[' | b'{', ..]);
+    if may_be_json && serde_json::from_slice::<IgnoredAny>(line).is_ok() {
+        let hint = "Save it as CSV or Parquet. Without HEADER, each line is read as a row of text.";
+        return Err(malformed("it is JSON, not a header").with_hint(hint));
+    }
+    Ok(())
 }
 
 fn columns(names: &[&str], header: Header, listed: &Target, paths: &[String]) -> Result<Columns> {

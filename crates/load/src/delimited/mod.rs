@@ -3,6 +3,7 @@
 //! Input arrives cut anywhere. It is made UTF-8 ([`decoding`]), and cut into chunks of whole records, for which only
 //! their ends are looked for ([`chunks`]). The first chunk tells which field is which column ([`header`]). Then chunks can
 //! be parsed on any thread, in any order ([`records`]). If that fails, [`diagnosis`] looks for the options that were meant.
+//! [`outline`] does so for a table that is yet to be made, and [`totals`] tells of a last line that is probably no row.
 
 mod chunks;
 mod decoding;
@@ -10,20 +11,26 @@ mod diagnosis;
 mod dialect;
 mod fields;
 mod header;
+mod outline;
 mod records;
+mod totals;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dataflow::{Batches, Priority};
 use exact::{Code, Error, Result};
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use language::CopyOptions;
 
 use self::chunks::{Chunk, Splitter};
 pub(crate) use self::decoding::BAD_ENCODING;
 use self::decoding::{Pieces, decoded, encoding_named};
+pub(crate) use self::diagnosis::{is_figure, stands_for_null, way_to_read};
 pub use self::dialect::Dialect;
+pub(crate) use self::header::Headings;
 use self::records::Layout;
+use self::totals::Totals;
 use crate::loader::{Loader, MAX_CORES};
 use crate::target::Target;
 
@@ -42,18 +49,28 @@ async fn open(bytes: Pieces, options: &CopyOptions) -> Result<Splitter> {
     Splitter::start(text, Dialect::new(options).expect("the format is one of text"), options.skipped_lines).await
 }
 
-/// The fields of a file's first record, by which a table is to be made.
-pub(crate) async fn first_record(bytes: Pieces, options: &CopyOptions) -> Result<Vec<String>> {
+/// The fields of a file's first record, by which a table is to be made, and the notices that are due.
+pub(crate) async fn first_record(bytes: Pieces, options: &CopyOptions) -> Result<(Vec<String>, Vec<String>)> {
     let mut splitter = open(bytes, options).await?;
     let head =
         splitter.next().await?.ok_or_else(|| fields::malformed("it has no line from which to tell its columns"))?;
     let mut reader = fields::Reader::new(&head.bytes, &splitter.dialect);
     reader.go_to_record(usize::MAX);
-    let names = reader.names()?;
-    match diagnosis::lone_field(&names, &splitter.dialect) {
-        Some(cause) => Err(cause.explain(fields::malformed("it would make only one column"))),
-        None => Ok(names),
-    }
+    header::refuse_json(reader.line(), options.header)?;
+    Ok((reader.names()?, outline::check(&head, &splitter.dialect, options.header)?))
+}
+
+/// What the header of a file with these paths calls the columns. It has no remarks to make.
+pub(crate) async fn headings(
+    bytes: Pieces,
+    paths: &[String],
+    options: &CopyOptions,
+    target: &Target,
+) -> Result<BTreeMap<usize, String>> {
+    let mut splitter = open(bytes, options).await?;
+    let Some(head) = splitter.next().await? else { return Ok(BTreeMap::new()) };
+    let target = Target { remarks: Default::default(), ..target.clone() };
+    Ok(header::read(&head, &splitter.dialect, options.header, &target, paths)?.0.headings)
 }
 
 /// The rows in the bytes of a file with these paths, or of a client. They are parsed on several cores and given in order.
@@ -62,6 +79,7 @@ pub(crate) fn read(
     bytes: Pieces,
     paths: Vec<String>,
     options: CopyOptions,
+    headings: Option<Headings>,
     target: Arc<Target>,
 ) -> Batches {
     let node = loader.dataflow.node.clone();
@@ -70,16 +88,28 @@ pub(crate) fn read(
         let Some(head) = splitter.next().await? else { return Ok(stream::empty().boxed()) };
         let dialect = splitter.dialect.clone();
         let (columns, first) = header::read(&head, &dialect, options.header, &target, &paths)?;
+        headings.map_or(Ok(()), |headings| headings.check(&columns))?;
         let layout = Arc::new(Layout { columns, dialect, options, head, is_file: !paths.is_empty() });
         let rest = stream::try_unfold(splitter, async |mut splitter| {
             Ok(splitter.next().await?.map(|chunk| (chunk, splitter)))
         });
-        let cores = node.cores.min(MAX_CORES);
+        let (whole, cores) = (layout.clone(), node.cores.min(MAX_CORES));
         let parsed = stream::iter([Ok(first)]).chain(rest).map(move |chunk: Result<Chunk>| {
             let layout = layout.clone();
             node.pools.of(Priority::Bulk).spawn(async move { layout.parse(&chunk?) })
         });
-        Ok(parsed.buffered(cores).boxed())
+        let state = (parsed.buffered(cores).boxed(), Totals::default(), whole, paths);
+        let watched = stream::try_unfold(state, async |(mut batches, mut totals, layout, paths)| {
+            let target = &layout.columns.target;
+            let Some(batch) = batches.try_next().await? else {
+                let place = paths.first().map(|path| format!("in \"{path}\", ")).unwrap_or_default();
+                totals.notice(target).into_iter().for_each(|notice| target.remarks.note(place.clone() + &notice));
+                return Ok(None);
+            };
+            totals.add(&batch, target);
+            Ok(Some((batch, (batches, totals, layout, paths))))
+        });
+        Ok(watched.boxed())
     };
     opening.try_flatten_stream().boxed()
 }

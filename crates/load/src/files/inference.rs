@@ -12,58 +12,58 @@ use itertools::Itertools;
 use lake::files::folder_values;
 use lake::{ParquetFile, Shape, common_type, places_of};
 use language::{CopyFrom, Format, Header, Name, Table, TableColumn};
+use statement::Call;
 
 use super::Files;
+use super::typing::Typing;
 use crate::delimited;
 use crate::loader::Loader;
+use crate::remarks::SharedRemarks;
 use crate::target::{Rules, Target};
 
 /// The table to create, and the statement that loads it.
-pub async fn infer(loader: &Loader, copy: &CopyFrom) -> Result<(Table, CopyFrom)> {
+pub async fn infer(call: &Call, loader: &Loader, copy: &CopyFrom) -> Result<(Table, CopyFrom)> {
     let _permit = loader.loads.statements.permit().await?;
     let (pool, loader, mut copy) = (loader.dataflow.node.pools.of(Priority::Bulk), loader.clone(), copy.clone());
     let inferring = async move {
         let (files, _) =
             Files::list(&loader, copy.path.as_ref().expect("only files are inferred from"), &copy.options).await?;
-        let is_parquet = copy.options.format == Format::Parquet;
+        let (is_parquet, remarks) = (copy.options.format == Format::Parquet, SharedRemarks::default());
         let in_files = if is_parquet {
             of_parquet(&loader, &files, &copy.columns).await?
         } else {
-            of_text(&loader, &files, &mut copy).await?
+            of_text(&loader, &files, &mut copy, &remarks).await?
         };
         let target = with_folders(&copy.table.text, in_files, &files)?;
         let (mut table, given) = (target.table.clone(), target.positions.len());
-        let mut shapes = vec![Shape::Unseen; given];
         for column in &mut table.columns[given..] {
             let paths = files.files.iter().map(|file| file.paths()).collect_vec();
             let is_its = |(name, _): &(_, _)| !places_of(&column.name, &[name]).is_empty();
             let texts = paths.iter().filter_map(|paths| paths.iter().flat_map(|path| folder_values(path)).find(is_its));
             column.ty = Shape::of_folders(&texts.map(|(_, text)| text).collect_vec()).ty();
         }
+        let mut notices = vec![remarks.take()];
         if !is_parquet {
+            let mut typings = Vec::from_iter((0..given).map(|_| Typing::new(copy.options.has_decimal_comma)));
             let all = (0..files.files.len()).collect();
             let mut batches = Arc::new(files).read_all(loader, all, Arc::new(target));
             while let Some(batch) = batches.try_next().await? {
-                for (shape, values) in shapes.iter_mut().zip(&batch.columns) {
-                    let value = |row| with_point(values.value(row), copy.options.has_decimal_comma);
-                    *shape = (0..batch.rows).fold(*shape, |shape, row| shape.with(|| value(row)));
+                for (typing, values) in typings.iter_mut().zip(&batch.columns) {
+                    (0..batch.rows).for_each(|row| typing.see(|| values.value(row)));
                 }
             }
-            table.columns.iter_mut().zip(shapes).for_each(|(column, shape)| column.ty = shape.ty());
+            for (column, typing) in table.columns.iter_mut().zip(typings) {
+                column.ty = typing.ty();
+                // Each by itself, since remarks keep only a few.
+                typing.notice(&column.name).into_iter().for_each(|notice| remarks.note(notice));
+                notices.push(remarks.take());
+            }
         }
-        Ok((table, copy))
+        Ok((table, copy, notices))
     };
-    pool.spawn(inferring).await
-}
-
-/// Under a decimal comma, what has a point is no number.
-fn with_point(value: exact::Value, has_decimal_comma: bool) -> exact::Value {
-    match value {
-        exact::Value::Text(text) if has_decimal_comma && !text.contains(':') => {
-            exact::Value::Text(text.replace('.', "_").replace(',', ".").as_str().into())
-        }
-        value => value,
-    }
+    let (table, copy, notices) = pool.spawn(inferring).await?;
+    notices.into_iter().for_each(|remarks| remarks.tell(call));
+    Ok((table, copy))
 }
 
 /// The files' columns, and then a text for each name that only their folders have.
@@ -95,7 +95,7 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
     let mut are_exact = std::collections::BTreeSet::new();
     let mut have_floats = std::collections::BTreeSet::new();
     for file in &files.files {
-        let in_file = |error: Error| Error { message: format!("{}: {}", files.origin(file), error.message), ..error };
+        let in_file = |error: Error| files.blame(file, error);
         let found = ParquetFile::open(files.open(loader, file).await?, file.bytes).await.map_err(in_file)?;
         let (names, types): (Vec<_>, Vec<_>) =
             found.fields().iter().map(|field| (field.name.clone(), field.ty.clone())).unzip();
@@ -124,15 +124,15 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
 }
 
 /// All of type text. Without a header, the statement is made to list them.
-async fn of_text(loader: &Loader, files: &Files, copy: &mut CopyFrom) -> Result<Vec<TableColumn>> {
+async fn of_text(loader: &Loader, files: &Files, copy: &mut CopyFrom, remarks: &SharedRemarks) -> Result<Vec<TableColumn>> {
     let has_header = copy.options.header != Header::Absent;
     let mut names = copy.columns.iter().map(|name| name.text.clone()).collect_vec();
     if names.is_empty() {
         for file in &files.files[..if has_header { files.files.len() } else { 1 }] {
             let found = delimited::first_record(files.open(loader, file).await?.stream(), &copy.options).await;
-            let found = found
-                .map_err(|error| Error { message: format!("{}: {}", files.origin(file), error.message), ..error })?;
+            let (found, notices) = found.map_err(|error| files.blame(file, error))?;
             if names.is_empty() {
+                notices.into_iter().for_each(|notice| remarks.note(format!("{}: {notice}", files.origin(file))));
                 names = found;
             } else if found.iter().sorted().ne(names.iter().sorted()) {
                 let message =

@@ -5,6 +5,7 @@ mod parquet_file;
 mod repeats;
 pub(crate) mod sent;
 pub(crate) mod shelf;
+mod typing;
 mod writing;
 
 use std::sync::Arc;
@@ -13,12 +14,12 @@ use dataflow::Batches;
 use exact::{Code, Error, Result};
 use futures::{StreamExt, TryStreamExt};
 use lake::files::{Content, File, bucket_of, is_never_empty, path_of};
-use language::{CopyOptions, Format};
+use language::{CopyOptions, Format, Header};
 use serde::{Deserialize, Serialize};
 
 pub use self::inference::infer;
 pub use self::writing::write_file;
-use crate::delimited;
+use crate::delimited::{self, Headings};
 use crate::loader::Loader;
 use crate::target::Target;
 
@@ -32,13 +33,41 @@ pub(crate) struct Files {
     options: CopyOptions,
     /// By name.
     pub files: Vec<File>,
+    /// The header that they must all have.
+    headings: Option<Headings>,
 }
 
 impl Files {
     /// One file, or those that are under a folder or match a pattern. Also gives the notices that are due.
     pub async fn list(loader: &Loader, path: &str, options: &CopyOptions) -> Result<(Files, Vec<String>)> {
         let (files, notices) = loader.stores().list(path, options.format == Format::Parquet).await?;
-        Ok((Files { bucket: bucket_of(path)?.map(str::to_owned), options: options.clone(), files }, notices))
+        let bucket = bucket_of(path)?.map(str::to_owned);
+        Ok((Files { bucket, options: options.clone(), files, headings: None }, notices))
+    }
+
+    /// Holds all files to one header, if that is taken by place: to that of one that the table has loaded `before`, or else to
+    /// the first one's.
+    pub async fn agree_on_header(&mut self, loader: &Loader, before: Option<File>, target: &Target) -> Result<()> {
+        let has_others = self.files.len() > usize::from(before.is_none());
+        if self.options.header != Header::Present || self.options.format == Format::Parquet || !has_others {
+            return Ok(());
+        }
+        for file in before.iter().chain(&self.files) {
+            let reading = async {
+                let bytes = self.open(loader, file).await?.stream();
+                delimited::headings(bytes, &file.paths(), &self.options, target).await
+            };
+            let by_position = match reading.await {
+                // It may have been loaded with other options, or put away since.
+                Err(_) if Some(file) == before.as_ref() => continue,
+                read => read.map_err(|error| self.blame(file, error))?,
+            };
+            if !by_position.is_empty() {
+                self.headings = Some(Headings { origin: self.origin(file), by_position });
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// The size of them all.
@@ -65,7 +94,7 @@ impl Files {
 
     /// Others in the same place.
     pub fn with(&self, files: Vec<File>) -> Files {
-        Files { bucket: self.bucket.clone(), options: self.options.clone(), files }
+        Files { bucket: self.bucket.clone(), options: self.options.clone(), files, headings: self.headings.clone() }
     }
 
     /// The rows of the files at these positions, one after the other.
@@ -90,6 +119,10 @@ impl Files {
         format!("file {}", path_of(self.bucket.as_deref(), &file.key))
     }
 
+    fn blame(&self, file: &File, error: Error) -> Error {
+        Error { message: format!("{}: {}", self.origin(file), error.message), ..error }
+    }
+
     async fn open(&self, loader: &Loader, file: &File) -> Result<Arc<dyn Content>> {
         if self.options.format == Format::Parquet {
             file.check_written(self.bucket.as_deref())?;
@@ -106,7 +139,8 @@ impl Files {
         if file.bytes == 0 && is_never_empty(&file.key) {
             return Err(Error::new(Code::BAD_COPY, format!("{origin} is empty, and so cannot be decompressed")));
         }
-        let batches = delimited::read(loader, content.stream(), file.paths(), self.options.clone(), target);
+        let (options, headings) = (self.options.clone(), self.headings.clone());
+        let batches = delimited::read(loader, content.stream(), file.paths(), options, headings, target);
         Ok(batches.map_err(move |error| Error { message: format!("{origin}: {}", error.message), ..error }).boxed())
     }
 }

@@ -10,14 +10,15 @@ use tables::{Entry, LoadedFile, Seen};
 use super::{File, Files};
 
 impl Files {
-    /// Keeps those that are to be loaded. Gives the table as it is to remember them once their rows are added.
-    pub fn choose(&mut self, call: &Call, table: &Entry, reload: Reload) -> Result<Entry> {
+    /// Keeps those that are to be loaded. Gives the table as it is to remember them once their rows are added, and
+    /// the last file that it has loaded as it is.
+    pub fn choose(&mut self, call: &Call, table: &Entry, reload: Reload) -> Result<(Entry, Option<File>)> {
         let loaded = &table.version().expect("it is a table").loaded;
         if reload != Reload::All {
             self.keep_each_once(call);
             call.transaction.note_search_for_new_files(table);
         }
-        let (listed, mut chosen) = (self.files.len(), vec![]);
+        let (listed, mut chosen, mut before) = (self.files.len(), vec![], None);
         for file in std::mem::take(&mut self.files) {
             let hashes = self.hashes_of(&file);
             match (reload, loaded.has_seen(hashes)) {
@@ -32,13 +33,14 @@ impl Files {
                         "No rows were loaded. Delete its old rows and load it without NEW_FILES, or pass over it with IGNORE_CHANGED.",
                     ));
                 }
-                _ => {}
+                (_, Seen::Otherwise) => {}
+                _ => before = Some(file),
             }
         }
         if chosen.len() < listed {
             call.notice(format!("{} of {listed} files were loaded before, and are skipped", listed - chosen.len()));
         }
-        Ok(table.remembering(&chosen, reload != Reload::All))
+        Ok((table.remembering(&chosen, reload != Reload::All), before))
     }
 
     /// Links may lead to a file that is listed already. It stays under its own path, or else under the first.

@@ -99,3 +99,86 @@ fn a_slot_is_no_instant_and_two_spellings_of_a_folder_are_two_values() {
         "2026-03-01 10:00-11:00|2026-03-01 21:00:00+00|1.1"
     );
 }
+
+/// What `INFER` makes of a file: its rows or its error, and then its notices.
+fn inferred(node: &mut Loading, content: &str, options: &str) -> (String, String) {
+    node.write("file", content);
+    node.run("DROP TABLE IF EXISTS u");
+    node.client.notices.clear();
+    let said = node.run(&format!("COPY u FROM '~/file' (FORMAT csv, {options} INFER); TABLE u"));
+    (said, node.notices())
+}
+
+#[test]
+fn a_first_line_that_is_not_the_tables_gets_the_options_that_read_the_file() {
+    let mut node = Loading::start("unused integer");
+    const COMMAS: &str = "plan,fee\na,9.90\nb,49.50\n";
+    const SEMICOLONS: &str = "plan;fee\na;9.90\nb;49.50\n";
+    let with_comma = "DECIMAL_SEPARATOR ',',";
+    for (content, given, wanted) in [
+        ("plan;fee, EUR\na;9,90\nb;49,50\n".to_owned(), &*format!("HEADER, {with_comma}"), "DELIMITER ';'"),
+        ("a;9,90\nb;49,50\n".into(), with_comma, "DELIMITER ';'"),
+        ("plan, short\tfee\na\t9,90\nb\t49,50\n".into(), &format!("HEADER, {with_comma}"), r"DELIMITER E'\t'"),
+        (COMMAS.into(), "", "HEADER"),
+        (format!("Prices,\n{COMMAS}"), "", "SKIP 1, HEADER"),
+        (format!("Prices\n\n{COMMAS}"), "", "SKIP 2, HEADER"),
+        (format!(",\nPrices,\n2026-03-01,\n,\n{COMMAS}"), "", "SKIP 4, HEADER"),
+        (format!("Prices\n{SEMICOLONS}"), "", "DELIMITER ';', SKIP 1, HEADER"),
+        (format!("sep=;\n{SEMICOLONS}"), "", "DELIMITER ';', SKIP 1, HEADER"),
+        ("Prices\na,9.90\nb,49.50\n".into(), "", "SKIP 1"),
+    ] {
+        assert_says(inferred(&mut node, &content, given).0, &["22P04", wanted]);
+        if wanted.ends_with(", HEADER") {
+            assert_says(inferred(&mut node, &content, "HEADER,").0, &["22P04", wanted]);
+        }
+        assert_eq!(inferred(&mut node, &content, &format!("{given} {wanted},")), ("a|9.90 b|49.50".into(), "".into()));
+    }
+    for titled in ["Customers,,\nname,city,plan\na,b,c\n", "As of:,2026-03-01,\nplan,fee,units\na,1,2\n"] {
+        assert_says(inferred(&mut node, titled, "HEADER,").0, &["line 2 is the header"]);
+    }
+    node.write("file", "a,unknown\nb,1\n");
+    assert_eq!(node.run("COPY listed (plan, fee) FROM '~/file' (FORMAT csv, INFER); TABLE listed"), "a|unknown b|1");
+}
+
+#[test]
+fn a_sound_file_gets_neither_an_error_nor_a_notice() {
+    let mut node = Loading::start("unused integer");
+    for (content, options, rows) in [
+        (",fee\n0,1.5\n1,2\n", "HEADER,", "0|1.5 1|2"),
+        ("plan,fee,\na,1,\n", "HEADER,", "a|1|NULL"),
+        ("plan, fee, day\na, 1.50, 2026-03-01\n", "HEADER,", "a|1.50|2026-03-01"),
+        ("id,tags\n1,red;blue\n2,red;green\n", "HEADER,", "1|red;blue 2|red;green"),
+        ("1,red;blue\n2,red;green\n", "", "1|red;blue 2|red;green"),
+        ("tags\nred;blue\nred;green\n", "HEADER,", "red;blue red;green"),
+        ("a,,\nb,x,1\nc,y,2\n", "", "a|NULL|NULL b|x|1 c|y|2"),
+        ("title,n\n1984,1\nEmma,2\nKim,3\n", "HEADER,", "1984|1 Emma|2 Kim|3"),
+    ] {
+        assert_eq!(inferred(&mut node, content, options), (rows.into(), "".into()), "{content}");
+    }
+}
+
+#[test]
+fn a_notice_names_the_value_that_made_numbers_or_dates_text() {
+    let mut node = Loading::start("unused integer");
+    for (values, culprit, way) in [
+        (["9.90", "49", "n/a"], "n/a", "NULL 'n/a'"),
+        (["#N/A", "#N/A", "49"], "#N/A", "NULL '#N/A'"),
+        (["9.90", "NaN", "49"], "NaN", "NULL 'NaN'"),
+        (["9.90", "\"\"", "49"], "", "FORCE_NULL"),
+        (["9.90", "\"1,249.50\"", "49"], "1,249.50", "thousands"),
+        (["\"9,90\"", "\"1,5\"", "\"2,5\""], "9,90", "DECIMAL_SEPARATOR"),
+        (["$9.90", "$1", "$2"], "$9.90", "unit"),
+        (["9.90 EUR", "1 EUR", "2 EUR"], "9.90 EUR", "unit"),
+        (["1", "(0.88)", "2"], "(0.88)", ""),
+        (["1", "on request", "2"], "on request", ""),
+        (["2026-03-01", "2026-03-02", "open"], "open", ""),
+        (["2026-03-01", "46082", "2026-03-02"], "46082", ""),
+        (["01/04/2026", "13/04/2026", "14/04/2026"], "01/04/2026", "DateStyle"),
+    ] {
+        let content = format!("plan,fee\n{}", values.map(|value| format!("a,{value}\n")).concat());
+        let because = format!("column \"fee\" is text because of the value \"{culprit}\"");
+        assert_says(inferred(&mut node, &content, "HEADER,").1, &[&because, way]);
+    }
+    assert_says(inferred(&mut node, "a,9.90\nb,49\n", "HEADER,").1, &["\"9.90\", and is taken for the header"]);
+    assert_says(inferred(&mut node, "plan,fee,\na,1,2\n", "HEADER,").1, &["no name for column 3"]);
+}

@@ -176,3 +176,53 @@ fn a_quoted_line_feed_says_nothing_of_how_the_rows_end() {
     node.write("file", "Notes\r\"one\ntwo\"");
     assert_eq!(node.run("COPY t FROM '~/file' (FORMAT csv, SKIP 1); SELECT length(note) FROM t"), "7");
 }
+
+#[test]
+fn all_files_of_a_load_have_one_header_unless_it_goes_by_name() {
+    let mut node = Loading::start("cost int, discount int");
+    for (case, (first, second, rows)) in [
+        ("cost,discount", "cost,tax", None),
+        ("cost,tax", "cost,discount", None),
+        ("Preis,Rabatt", "Rabatt,Preis", None),
+        ("Preis,Rabatt", "\u{feff}preis, RABATT", Some("1|2 3|4")),
+        ("cost,discount", "discount,cost", Some("1|2 4|3")),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let copy = |options: &str| format!("FROM '~/{case}/' (FORMAT csv, {options})");
+        node.write(&format!("{case}/0"), "\n");
+        node.write(&format!("{case}/1"), format!("{first}\n1,2\n"));
+        assert_eq!(node.copy(&copy("HEADER, NEW_FILES")), "1|2");
+        node.write(&format!("{case}/2"), format!("{second}\n3,4\n"));
+        for said in [node.run(&format!("COPY t {}; TABLE t", copy("HEADER, NEW_FILES"))), node.copy(&copy("HEADER"))] {
+            match rows {
+                Some(rows) => assert_eq!(said, rows),
+                None => assert_says(said, &["22P04", "/2: the header has", "/1 has", "BY NAME"]),
+            }
+        }
+        assert_eq!(node.copy(&copy("SKIP 1")), "1|2 3|4");
+    }
+    assert_eq!(node.copy("FROM '~/0/' (FORMAT csv, HEADER BY NAME, FILL_MISSING)"), "1|2 3|NULL");
+}
+
+#[test]
+fn a_last_line_of_totals_is_told_of() {
+    let mut node = Loading::start("plan text, name text, revenue numeric");
+    let long = "p,n,0.5\n".repeat(300_000);
+    for (rows, end, is_told) in [
+        ("a,x,10.00\nb,y,20.50\n", "Total,,30.50\n", true),
+        ("a,x,10.00\nb,y,20.50\n", ",,30.50\n,,\n\n", true),
+        ("a,x,10.4\nb,y,20.4\n", "GRAND TOTAL:,2,31", true),
+        ("a,x,1\nb,y,\nc,z,5\nd,z,7\n", "合計,all,13\n", true),
+        (&long, "All,,150000\n", true),
+        ("a,x,1\nb,y,2\n", "c,z,3\n", false),
+        ("a,x,0\nb,y,0\nc,z,0\n", "d,,0\n", false),
+        ("a,x,10\nb,y,20\n", "Total Wireless,z,5\n", false),
+    ] {
+        node.write("file", format!("{rows}{end}"));
+        node.client.notices.clear();
+        assert_eq!(node.run("COPY t FROM '~/file' (FORMAT csv)"), "");
+        assert_eq!(node.notices().contains("doubles every sum"), is_told, "{end}");
+    }
+}
