@@ -10,6 +10,6 @@ Found by: a tester (a model) of the promises
 
 **Fix.** Among Parquet files, an empty one is unfinished if it has the others' ending, or [is numbered as they are](empty_file_is_judged_by_its_names_length.md). Any other may be a marker.
 
-**Test.** `test_an_empty_file_that_is_named_as_the_data_are_is_an_error` in `clients/lakes/test_each_format.py`.
+**Test.** `test_an_empty_file_that_may_have_been_data_is_an_error` in `clients/lakes/test_each_format.py`.
 
 **Cost.** None.

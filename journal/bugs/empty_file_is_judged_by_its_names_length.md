@@ -10,6 +10,6 @@ Found by: a tester (a model) of the mends to loads and lakes
 
 **Fix.** It compares what comes before their first digit. A name with neither an ending nor a digit cannot be told from a marker's.
 
-**Test.** `test_an_empty_file_that_is_named_as_the_data_are_is_an_error` in `clients/lakes/test_each_format.py`.
+**Test.** `test_an_empty_file_that_may_have_been_data_is_an_error` in `clients/lakes/test_each_format.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by: a tester (a model) of the later fixes to dates, views and loads
 
 **Fix.** A name that goes on with a `$`, or a capital that is no hexadecimal digit, is a marker's.
 
-**Test.** `test_an_empty_file_that_is_named_as_the_data_are_is_an_error` in `clients/lakes/test_each_format.py`.
+**Test.** `test_an_empty_file_that_may_have_been_data_is_an_error` in `clients/lakes/test_each_format.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # `INFER` rounds a month's last instant into the next
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the operator's tools
 
@@ -8,8 +8,10 @@ Found by: a tester (a model) of the operator's tools
 
 **Cause.** A timestamp has microseconds, and is rounded as in PostgreSQL. `lake/src/kept.rs` compares it with a type that has no more.
 
-**Fix.** None was built. To refuse such digits would stop pandas' nanoseconds from loading. To cut them off would store another value than a load without `INFER`, or an earlier version, does.
+**Fix.** Plain Parquet loads and external tables did it too. Another program's nanoseconds are rounded down in one place (`exact/src/vector/foreign.rs`), through which rows, bounds and
+Iceberg's partitions all pass. A folder's value is cut likewise. `INFER` refuses those that are not zero: in text, in Parquet's timestamps and times, and in `INT96`, which it reads twice to see them.
+A text in a plain `COPY` is rounded as in PostgreSQL.
 
-**Test.** `bugs/open/wrong/infer_rounds_a_months_last_instant_into_the_next.py`.
+**Test.** `Nanoseconds` in `clients/lakes/test_names_and_types.py`, and `a_later_value_that_an_inferred_type_would_change_is_refused` in `load_inferred.rs`.
 
-**Cost.** None.
+**Cost.** pandas' `Timestamp.now()` has only microseconds, but true nanoseconds need a table made beforehand. Tables that were loaded before keep their rounded values.

@@ -43,7 +43,8 @@ pub(crate) fn places_of_nanoseconds(text: &[u8], ty: Type) -> Option<Range<usize
 }
 
 fn check_places(text: &[u8], ty: Type) -> Result<()> {
-    let are_lost = places_of_nanoseconds(text, ty).is_some_and(|places| text[places].iter().any(|digit| *digit != b'0'));
+    let are_lost =
+        places_of_nanoseconds(text, ty).is_some_and(|places| text[places].iter().any(|digit| *digit != b'0'));
     if are_lost { Err(nanoseconds_refusal()) } else { Ok(()) }
 }
 

@@ -147,7 +147,9 @@ fn nearest(array: &dyn Array) -> Result<Vector> {
                 TimeUnit::Millisecond => Digits::from_narrow(longs()?).shifted(3),
                 TimeUnit::Microsecond => Some(Digits::from_narrow(longs()?)),
                 // Rounded up, the last instant of a month would fall in the next.
-                TimeUnit::Nanosecond => Some(Digits::from_narrow(lanes::map(&longs()?, |nanos| nanos.div_euclid(1000)))),
+                TimeUnit::Nanosecond => {
+                    Some(Digits::from_narrow(lanes::map(&longs()?, |nanos| nanos.div_euclid(1000))))
+                }
             };
             moments(micros, Type::Timestamp)
         }

@@ -167,7 +167,9 @@ impl Stores {
         const REQUESTS_AT_ONCE: usize = 32;
         let Some(bucket) = bucket else { return Ok(empty) };
         let bucket = &Bucket::new(self, bucket)?;
-        let if_there = |file: File| async move { Ok::<_, Error>(bucket.has(&file.key).await.map_err(unreadable)?.then_some(file)) };
+        let if_there = |file: File| async move {
+            Ok::<_, Error>(bucket.has(&file.key).await.map_err(unreadable)?.then_some(file))
+        };
         let found = stream::iter(empty).map(if_there).buffered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await?;
         Ok(found.into_iter().flatten().collect())
     }

@@ -195,7 +195,8 @@ impl Selection {
         drop(folders);
         // On S3, an empty object may stand for a folder.
         let keys = files.iter().chain(&self.empty).map(|file| &file.key);
-        let folders: BTreeSet<_> = keys.flat_map(|key| key.match_indices('/').map(|(slash, _)| &key[..slash])).collect();
+        let folders: BTreeSet<_> =
+            keys.flat_map(|key| key.match_indices('/').map(|(slash, _)| &key[..slash])).collect();
         let empty = self.empty.iter().filter(|file| !folders.contains(file.key.as_str())).cloned().collect();
         let names = some_names(self.left_out.iter().map(String::as_str), self.left_out_count);
         let notice = names.map(|names| format!("not taken for data, and not loaded: {names}"));

@@ -151,7 +151,7 @@ pub(crate) fn way_to_read(text: &str) -> Option<String> {
         _ if !is_figure(text) || text.trim().parse::<f64>().is_ok() => return None,
         _ if is_date(text) => "If it is a date, create the table with a column of that type, and SET DateStyle.".into(),
         _ => {
-            "A number can have no thousands separators and no unit. DECIMAL_SEPARATOR ',' reads a decimal comma.".into()
+            "A number is written as -1249.50, without thousands separators or a unit. DECIMAL_SEPARATOR ',' reads a decimal comma.".into()
         }
     })
 }
@@ -159,7 +159,8 @@ pub(crate) fn way_to_read(text: &str) -> Option<String> {
 /// The error of a value that is none of this type, with the option that would read it.
 pub(super) fn of_value(error: Error, value: &[u8], is_quoted: bool, ty: Type) -> Error {
     let text = String::from_utf8_lossy(value);
-    let is_spelling = stands_for_null(&text) || (ty.is_number() && error.code == exact::Code::BAD_TEXT && !is_date(&text));
+    let is_spelling =
+        stands_for_null(&text) || (ty.is_number() && error.code == exact::Code::BAD_TEXT && !is_date(&text));
     let hint = match way_to_read(&text).filter(|_| is_spelling) {
         _ if error.code == BAD_ENCODING => return not_in("UTF8"),
         _ if text.is_empty() && !is_quoted => "If it stands for no value, load the file with NULL ''.".into(),

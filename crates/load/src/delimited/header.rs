@@ -41,7 +41,8 @@ pub(crate) struct Headings {
 impl Headings {
     pub(super) fn check(&self, columns: &Columns) -> Result<()> {
         let pairs = columns.headings.iter().filter_map(|(at, own)| Some((at, own, self.by_position.get(at)?)));
-        let Some((position, own, other)) = pairs.into_iter().find(|(_, own, other)| places_of(other, &[own]).is_empty())
+        let Some((position, own, other)) =
+            pairs.into_iter().find(|(_, own, other)| places_of(other, &[own]).is_empty())
         else {
             return Ok(());
         };
@@ -105,7 +106,8 @@ pub(super) fn read(
                 .into_iter()
                 .fold(error, |error, cause| cause.explain(error))
         };
-        let columns = columns(&names.iter().map(String::as_str).collect_vec(), header, target, paths).map_err(explain)?;
+        let columns =
+            columns(&names.iter().map(String::as_str).collect_vec(), header, target, paths).map_err(explain)?;
         let positions = columns.of_fields.iter().map(|given| Some(columns.target.positions[(*given)?]));
         let headings = positions.zip(names).filter_map(|(position, name)| Some((position?, name))).collect();
         Ok(Columns { headings, ..columns })

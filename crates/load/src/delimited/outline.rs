@@ -4,9 +4,8 @@
 //! those below: one delimiter parts them all alike, and a header names what is under it. As in [`diagnosis`], what is
 //! guessed here goes into an error or a notice, and never decides how a value is loaded.
 
-use exact::{Error, Result, Type};
+use exact::{Error, Result};
 use itertools::Itertools;
-use lake::Shape;
 use language::Header;
 
 use super::chunks::Chunk;
@@ -68,9 +67,8 @@ fn other_delimiter(head: &Chunk, declared: &Dialect, header: Header, as_declared
         };
         widths.dedup().exactly_one().is_ok_and(|width| width > 1) && is_no_list
     };
-    let parts_the_lone_field = |(_, other): &(u8, Outline)| {
-        first.len() == 1 && other.0.first().is_some_and(|(_, fields)| fields.len() > 1)
-    };
+    let parts_the_lone_field =
+        |(_, other): &(u8, Outline)| first.len() == 1 && other.0.first().is_some_and(|(_, fields)| fields.len() > 1);
     others.clone().find(parts_all).or_else(|| others.find(parts_the_lone_field))
 }
 
@@ -109,7 +107,7 @@ impl Outline {
         let mut names = of_figures.filter(|place| *place > 0 || is_filled(self.field(record, 0))).peekable();
         names.peek().is_some()
             && names.all(|place| !stands_for_null(self.field(record, place)))
-            && self.0[record].1.iter().all(|field| Shape::of(field.trim()) == Shape::Of(Type::Text))
+            && self.0[record].1.iter().all(|field| !is_figure(field))
     }
 
     /// How many records are a title.

@@ -124,7 +124,12 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
 }
 
 /// All of type text. Without a header, the statement is made to list them.
-async fn of_text(loader: &Loader, files: &Files, copy: &mut CopyFrom, remarks: &SharedRemarks) -> Result<Vec<TableColumn>> {
+async fn of_text(
+    loader: &Loader,
+    files: &Files,
+    copy: &mut CopyFrom,
+    remarks: &SharedRemarks,
+) -> Result<Vec<TableColumn>> {
     let has_header = copy.options.header != Header::Absent;
     let mut names = copy.columns.iter().map(|name| name.text.clone()).collect_vec();
     if names.is_empty() {

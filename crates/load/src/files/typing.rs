@@ -72,6 +72,8 @@ impl Typing {
     pub fn notice(&self, column: &str) -> Option<String> {
         let culprit = self.culprit.as_ref().filter(|_| self.figures >= self.words.len().max(1))?;
         let way = way_to_read(culprit).map(|way| format!(". {way}")).unwrap_or_default();
-        Some(format!("column \"{column}\" is text because of the value \"{culprit}\", and so sorts by its letters{way}"))
+        Some(format!(
+            "column \"{column}\" is text because of the value \"{culprit}\", and so sorts by its letters{way}"
+        ))
     }
 }

@@ -261,7 +261,7 @@ async fn a_last_slash_means_a_folder() {
 async fn an_empty_object_among_parquet_files_is_an_error_unless_it_stands_for_a_folder() {
     let rows = parquet(0..5);
     let (_node, mut client, bucket) = start(&[("t/uk", &rows), ("t/2026/", b""), ("t/2025_$folder$", b"")], 0).await;
-    let copy = "COPY t FROM 's3://bucket/t/' (FORMAT parquet)";
+    let copy = "COPY t FROM 's3://lake/t/' (FORMAT parquet)";
     assert_eq!(client.run(copy).await, "COPY 5");
     bucket.lock().unwrap().objects.insert("t/fr".into(), vec![]);
     assert_eq!(client.code(copy).await, "58P01");
