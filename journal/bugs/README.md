@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1104 are mended, and 64 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1118 are mended, and 62 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -9,12 +9,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 |---|---|
 | [Giving a side up can leave unreadable what that side has freed, to erase rows or to make room](given_up_side_frees_files_to_erase_or_make_room.md) | lost |
 | [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
-| [An emptied Parquet file without an ending can pass for a marker](emptied_file_with_another_start_gives_fewer_rows.md) | wrong |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
 | [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
 | [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
 | [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | wrong |
-| [`INFER` rounds a month's last instant into the next](infer_rounds_a_months_last_instant_into_the_next.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
@@ -92,6 +90,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 | [A node that reached only the catalog kept its shards and was given more, whose copies it could never fetch](cut_off_node_is_given_shards.md) | A partition that spares the catalog and lasts about a minute now moves the shards of its smaller side, and their votes if other nodes are free, as any other partition does. |
 | [A catalog that had lost a name, and the same writes of two stamps, was believed](damage_to_two_stamps_passes_for_version_0_2.md) | An optional field in each heartbeat, and a key during an upgrade. A node that finds the stamps so also reads all heartbeats. |
 | [After a `DELETE` of three rows, an `integer` column with large even steps cannot be read](delete_leaves_an_integer_column_unreadable.md) | A scan that reads an `integer` or `date` column whose values span over 2³¹ decodes all rows of the row groups that it does not pass over. Other scans are as before. |
+| [`whatif demo` made its tables again on the same `--data`](demo_makes_its_tables_again.md) | A tour that is stopped after its load is not taken up again. |
 | [The `COMMIT` of a user who was demoted gives no error and saves nothing](demotion_rolls_back_in_silence.md) |  |
 | [If the archive's disk fails to stat the latest backup, `RESTORE` succeeds with the one before](disk_error_hides_the_latest_backup_from_restore.md) |  |
 | [A load was acknowledged with all its copies on nodes that were exiting](drained_nodes_still_take_copies.md) |  |
@@ -215,6 +214,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 | [With a view in the statement, the baseline over HTTP is the scenario itself](baseline_is_the_scenario.md) | The baseline's audit line has the bare query as its text. |
 | [The baseline over HTTP is of a later snapshot, so others' writes show as the scenario's effect](baseline_reads_another_snapshot.md) |  |
 | [A parameter in binary form had its first type in all statements of a scenario](binary_parameter_takes_one_type_for_a_whole_scenario.md) |  |
+| [A link that led nowhere showed another capture's figures](broken_link_shows_another_capture.md) |  |
 | [A byte order mark stayed in the first key](byte_order_mark_stays_in_the_first_key.md) |  |
 | [A `what_if()` in a statement took the input of a sweep further in](call_in_a_statement_takes_an_inner_sweeps_input.md) |  |
 | [A write to a temporary table that was cancelled or timed out had taken effect](cancelled_temporary_write_takes_effect.md) | A cancel that comes so late waits for that call to the catalog, and the statement succeeds. |
@@ -273,6 +273,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 | [After a capture's factor goes from 0.9 to 0.95, DuckDB reads a view of it ten times too large](duckdb_reads_a_view_ten_times_too_large.md) | A query on `pg_attribute` or `information_schema.columns` binds each such view that its user may see, and passes once over each capture's record. DuckDB reads a computed `numeric` as a `DOUBLE`, as it does from PostgreSQL, unless the query casts it. |
 | [DuckDB's `postgres_query` loses digits of a `numeric(p,s)` column](duckdb_reads_a_what_if_as_floats.md) |  |
 | [An emptied `sales_2026_Q2` beside `sales_2026_Q1` gave fewer rows](emptied_file_with_a_capital_in_its_name_gives_fewer_rows.md) |  |
+| [An emptied Parquet file without an ending can pass for a marker](emptied_file_with_another_start_gives_fewer_rows.md) | A marker such as `READY` among Hive's files, which have no ending, stops the table until it is removed or a pattern leaves it out. |
 | [An emptied Parquet file gave fewer rows, unless its name ended in `.parquet`](emptied_parquet_file_of_another_name_gives_fewer_rows.md) |  |
 | [An empty file among Parquet files was judged by its name's length](empty_file_is_judged_by_its_names_length.md) |  |
 | [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
@@ -319,9 +320,13 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 | [An Iceberg partition column whose name has a space, a hyphen, a dot or a first digit is NULL](iceberg_partition_with_an_odd_name_is_null.md) | Captures and pins that were made from such a table are wrong until they are refreshed. |
 | [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. So does one that has both keys in every set, as in `GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly. Since [a later fix](quoted_number_makes_a_twin_key.md) the plain cases are one key, and are answered. |
 | [An `IN` list lost its members to one that only seemed to fail](in_list_loses_its_members.md) |  |
+| [`INFER` cut a file of semicolons at its decimal commas](infer_cuts_a_european_sheet_at_its_decimal_commas.md) | A file of commas whose header and rows all have as many semicolons needs a list of columns. |
+| [One `n/a` made `INFER` store amounts as text, and nothing said so](infer_makes_amounts_text_without_a_notice.md) | Postcodes and telephone numbers get that notice too. |
+| [`INFER` rounds a month's last instant into the next](infer_rounds_a_months_last_instant_into_the_next.md) | pandas' `Timestamp.now()` has only microseconds, but true nanoseconds need a table made beforehand. Tables that were loaded before keep their rounded values. |
 | [`COPY … INFER` changes the integers of one file if another has that column as a float](infer_rounds_integers_beside_a_float_file.md) | With large integers it is a `numeric`, so a NaN or an infinity in it fails the load. Tables that were loaded before keep their rounded values. |
 | [A daily load with `INFER` still changed a later file's codes and slots](infer_still_changes_a_later_files_texts.md) |  |
 | [`INFER` loads the slot `2026-03-01 10:00-11:00` as an instant](infer_takes_a_time_slot_for_an_offset.md) | An instant west of Greenwich that is written with a space and without seconds is inferred as text. |
+| [`INFER` took a sheet's title for its header](infer_takes_a_title_for_the_header.md) | A file without a header whose first row has words above all its numbers needs a list of columns. |
 | [`INFER` turned a text such as `2026-01-31 East` into an instant](infer_turns_a_date_and_a_word_into_a_moment.md) |  |
 | [An inferred scale rounded the next file](inferred_scale_rounds_later_files.md) |  |
 | [A daily load with `INFER` rounded a later file's fractions, and dropped its times and offsets](inferred_type_changes_a_later_files_values.md) | A load that is meant to round must leave `INFER` out. Values of another type than their column's are read twice. |
@@ -343,9 +348,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 | [Under grouping sets, a key that has a subquery was found where PostgreSQL computes it anew](key_with_a_subquery_is_found_in_a_wider_expression.md) | The subquery is then computed twice. A stored capture of this shape binds to another plan, so it is rerun until it is refreshed. |
 | [A partition of a lake table was loaded with its deleted rows](lake_partition_is_not_refused.md) | Every load of a folder under a narrow grant gets that notice. |
 | [A named scenario gave the baseline once a table that had taken its name was dropped](late_name_is_lost_with_its_table.md) | Such a drop also writes those scenarios' entries, so it conflicts with a statement that replaces one at the same time. |
+| [A second file's `tax` was loaded as `discount`](later_file_with_another_header_fills_the_wrong_column.md) | The coordinator reads the start of one file more. |
 | [A join inside a LATERAL subquery could not see the tables to the left](lateral_loses_its_left_side.md) |  |
 | [A node went on answering from a catalog that it had found to be old](lease_outlives_a_refused_catalog.md) |  |
 | [A DELETE on a left-joined table left padded rows that a rerun does not have](left_join_takes_another_tables_uniqueness.md) | The query is planned once for each such question. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
+| [A lever offered a plan that the capture lacked](lever_offers_a_plan_that_the_capture_lacks.md) |  |
 | [`CREATE TABLE AS` gave a scale out of a subquery with `LIMIT ALL`](limit_all_gives_a_scale.md) | A `WITH` query with `LIMIT ALL` now [loses a scale](folded_case_loses_its_scale_on_the_way_up.md), as one with any other limit does. |
 | [Under `DMY`, a sweep's `'01.04'` has the month first if stored SQL adds the year](listed_day_and_month_is_read_with_the_month_first.md) |  |
 | [Only the first page of a spoilt S3 listing was loaded](listing_ends_early_in_silence.md) |  |
@@ -488,6 +495,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
 | [`COMPARE SHAPLEY` asked a statement's question only once](shapley_asks_a_statements_question_once.md) | The question of the nth statement runs up to 2ⁿ⁻¹ times. One that `what_if()`'s string has too, word for word, is refused as standing under two scenarios. |
 | [A scenario's date parameter was a day early, if it also met a `timestamptz`](shared_date_parameter_moves_back_a_day.md) | One binary value cannot carry both a day and the client's zone. So a `timestamptz` column then meets midnight in UTC, or a `date` column an instant, where a driver would send PostgreSQL two values. Use two parameters. A `7.0` that is shared by an `integer` and a `numeric` gets `22P02`, as it does in text. |
+| [A sheet's line of totals was loaded as a row, and nothing said so](sheets_total_is_loaded_as_a_row.md) | The numbers of each text's first 1,048,576 rows are added up. |
 | [While one lake does not answer, `/metrics` has no capture's lag](silent_lake_hides_every_captures_lag.md) | A scrape takes 3 s while a lake is silent. |
 | [`SKIP` counted a stray CR as a line, and loaded the header](skip_counts_a_stray_cr_and_loads_the_header.md) |  |
 | [A slow backup sets the time of the latest backup back](slow_backup_sets_the_last_backups_time_back.md) |  |
@@ -571,6 +579,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 | [After the upgrade, a capture was rerun over instants that 0.4 had taken for local clocks](upgrade_trusts_a_pin_with_misread_timestamps.md) |  |
 | [An upload lost rows, quotes and digits](upload_is_typed_and_loaded_by_two_readers.md) | The page reads a file twice, and its libraries are 87 kB larger. A file that is not in UTF-8 or UTF-16 is refused, where its `COPY` could be given an `ENCODING`. |
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
+| [An upload without a header changed its first row](upload_without_a_header_changes_its_first_row.md) |  |
+| [Uploaded prices rounded a scenario's values](uploaded_prices_round_a_scenario.md) | A column shows each value with the places that the file gave it. |
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
 | [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
@@ -612,6 +622,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 | [The workbench shows differences under "Values of", and a rise from a loss as a negative percentage](workbench_mislabels_figures.md) |  |
 | [The waterfall misnumbered statements, and a cell that vanished named none](workbench_misnames_the_statement_at_fault.md) |  |
 | [The workbench lost a Parquet file's instants, and a key that was pandas' index](workbench_misreads_parquet_of_pandas.md) | Arrow's INT96 without a zone is proposed as a `timestamptz` too. Its digits are the same. |
+| [Sheets, figures and exports were of different versions](workbench_mixes_two_versions.md) | An export asks its view again. |
 | [A double click on Run ran an `INSERT` twice](workbench_runs_a_double_click_twice.md) |  |
 | [A sheet showed another version's values, and its entries passed to another column](workbench_sheet_shows_another_version.md) | While the capture is stale, a row that feeds no figure has no "now". |
 | [The workbench shows figures under a filter whose rows it could not follow](workbench_shows_figures_of_an_unproven_filter.md) |  |
@@ -1131,6 +1142,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1104 are mended
 | [A shuffled join or `DISTINCT` aggregate of long values is refused for memory](shuffled_long_rows_do_not_spill.md) | A large shuffle makes more and smaller segments on a small node. |
 | [`SKIP` refused a file of CR lines whose only row had a quoted LF](skip_takes_a_quoted_line_feed_for_a_line_end.md) |  |
 | [A slow upload over HTTP keeps the room of its long statements](slow_upload_does_not_give_way_to_a_long_statement.md) |  |
+| [Six small faults of the workbench](small_faults_of_the_workbench.md) |  |
 | [Four rare requests on `pg_catalog` were refused by the fixes of others](small_new_refusals.md) | A misspelt name in those schemas is NULL too. [Two other new refusals](harmless_changes_are_taken_for_conflicts.md) stay. |
 | [A join under `ORDER BY` and `LIMIT` failed on an unread column in a row that PostgreSQL does not reach](sorted_join_under_a_limit_fails_on_an_unread_column.md) | Where PostgreSQL does sort such a join, the unread column raises no error, as in version 0.2.2. |
 | [pandas' categories, UUIDs, and a pattern beside a lake table were refused](sound_parquet_files_and_patterns_are_refused.md) |  |

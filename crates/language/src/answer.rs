@@ -15,7 +15,8 @@ pub enum Answer {
     /// `what_if('capture' [, 'statements'])`: the capture's rows under the statements.
     WhatIf { capture: Name, what_if: WhatIf },
     /// `sources('capture', 'table', 'condition' [, 'statements'])`: the table's rows that fed the matching ones.
-    Sources { capture: Name, table: Name, condition: Condition, what_if: WhatIf },
+    /// Without a condition it `is_whole`: all its rows as they were captured.
+    Sources { capture: Name, table: Name, condition: Condition, what_if: WhatIf, is_whole: bool },
     /// `answer('statement')`, and `why_not` or `trace('capture', 'condition' [, 'statements'])`: that statement's rows.
     Statement(Box<Statement>),
 }
@@ -75,11 +76,12 @@ impl Answer {
             ("what_if", [capture, rest @ ..]) if rest.len() <= 1 => {
                 Answer::WhatIf { capture: quoted::relation(known(capture)?, qualifier)?, what_if: statements(rest)? }
             }
-            ("sources", [capture, table, row, rest @ ..]) if rest.len() <= 1 => Answer::Sources {
+            ("sources", [capture, table, rest @ ..]) if rest.len() <= 2 => Answer::Sources {
                 capture: quoted::relation(known(capture)?, qualifier)?,
                 table: quoted::relation(known(table)?, qualifier)?,
-                condition: condition(row)?,
-                what_if: statements(rest)?,
+                condition: condition(rest.first().unwrap_or(&None))?,
+                what_if: statements(rest.get(1..).unwrap_or_default())?,
+                is_whole: rest.is_empty(),
             },
             ("why_not" | "trace", [capture, row, rest @ ..]) if rest.len() <= 1 => {
                 let capture = quoted::relation(known(capture)?, qualifier)?;
@@ -103,7 +105,7 @@ impl Answer {
                 let message = format!("no such function takes {} arguments", texts.len());
                 return Err(Error::new(Code::UNKNOWN_FUNCTION, message).with_hint(
                     "There are what_if(capture, statements), why_not(capture, condition [, statements]), \
-                     trace(capture, condition [, statements]), sources(capture, table, condition [, statements]) \
+                     trace(capture, condition [, statements]), sources(capture, table [, condition [, statements]]) \
                      and answer(statement).",
                 ));
             }

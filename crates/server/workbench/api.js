@@ -25,7 +25,9 @@ async function post(path, type, body, signal) {
   const refusal = () => ({
     error: { message: `The server refused the request: ${response.status} ${response.statusText}` },
   });
-  const { error, results, user, notices } = await (response.ok ? response.json() : response.json().catch(refusal));
+  const { error, results, user, notices, captured_at } = await (response.ok
+    ? response.json()
+    : response.json().catch(refusal));
   // A refused password is not sent again, or the page's polling would get its user locked out.
   if (error?.code === "28P01" && headers.Authorization === authorization) {
     authorization = null;
@@ -41,8 +43,10 @@ async function post(path, type, body, signal) {
     elapsed_us: 0,
     ...shown,
     tags: results.map(({ tag }) => tag),
+    results,
     user,
     notices,
+    captured_at,
   };
 }
 
@@ -60,9 +64,10 @@ export const NO_IMPACT = /^(.* (?:changes no row|has no effect).*)$/s;
 
 /**
  * The result of the last statement that has columns, or else of the last, with the `tags` of all. Throws the API's error.
- * The server cancels the statement if `signal` aborts.
+ * The server cancels the statement if `signal` aborts. Given the name of a `capture`, it tells its `captured_at`.
  */
-export const run = (sql, signal) => post("api/sql", "application/json", JSON.stringify({ sql }), signal);
+export const run = (sql, signal, capture) =>
+  post("api/sql", "application/json", JSON.stringify({ sql, capture }), signal);
 
 /** Like `run`. A scenario's result also has its baseline, and tells its keys. Nothing may be left for a later run. */
 export const runCompared = (sql, signal) =>
@@ -95,11 +100,19 @@ export function useTries(hasFailed) {
  * The latest outcome of `question.sql`, which runs again when it or `round` changes. The outcome has the question that it
  * answers, so figures are never drawn under a newer question's headings. One request is out at a time and then only the
  * newest is sent, so a dragged slider never builds a queue.
+ *
+ * A round may be `{ capture, captured_at, onMoved }`. An answer from another version of that capture calls `onMoved`, which
+ * must begin a new round. So the first answer that meets a refresh makes all others stale.
  */
 export function useAnswer(question, round = 0) {
   const [outcome, setOutcome] = useState({});
   const tries = useTries(Boolean(outcome.error));
   const state = useRef({ wanted: null, running: null }).current;
+  async function ask(sql, { capture, captured_at, onMoved }, signal) {
+    const result = await run(sql, signal, capture);
+    if (result.captured_at && result.captured_at !== captured_at) onMoved(result.captured_at);
+    return result;
+  }
   async function catchUp() {
     while (state.wanted) {
       const asked = state.wanted;
@@ -107,7 +120,7 @@ export function useAnswer(question, round = 0) {
       state.wanted = null;
       state.running = { control, sql: asked.sql };
       const watch = setInterval(() => state.wanted && state.wanted.sql !== asked.sql && control.abort(), SLOW_MS);
-      const ending = await run(asked.sql, control.signal).then(
+      const ending = await ask(asked.sql, asked.round, control.signal).then(
         (result) => ({ result }),
         (error) => ({ error }),
       );
@@ -127,8 +140,14 @@ export function useAnswer(question, round = 0) {
     setOutcome({ asked: { ...question, round, tries }, error: { message: "Cancelled." } });
   }
   const { asked } = outcome;
+  /** The result of another statement, from one snapshot with a new answer. `isNew` tells whether that differs. */
+  async function beside(sql, signal) {
+    const [result, other] = (await ask(`${asked.sql}\n;\n${sql}`, asked.round, signal)).results;
+    setOutcome((last) => (last.asked === asked ? { asked, result } : last));
+    return { ...other, isNew: JSON.stringify(result.rows) !== JSON.stringify(outcome.result.rows) };
+  }
   const isStale = asked?.sql !== question?.sql || asked?.round !== round || asked?.tries !== tries;
-  return question?.sql ? { ...outcome, retry, cancel, isStale } : {};
+  return question?.sql ? { ...outcome, retry, cancel, beside, isStale } : {};
 }
 
 export const useSql = (sql, round) => useAnswer({ sql }, round);

@@ -4,13 +4,14 @@ import { Bench, adopt, startFrom } from "./bench.js";
 import { readCatalog } from "./catalog.js";
 import { Cluster, Health, Stale } from "./cluster.js";
 import { Data } from "./data/page.js";
-import { Problem } from "./parts.js";
+import { Empty, Problem } from "./parts.js";
 import { Scenarios } from "./scenario/saved.js";
 import { html, render, useEffect, useRef, useState } from "./vendor/libraries.js";
 
 const REFRESH_MS = 5000;
 /** What the server last said of its health is shown for so many further polls. */
 const SILENT_TICKS_MAX = 2;
+const BROKEN_LINK = "broken link";
 
 /** A shared link is a capture's name and a draft. It is taken in once, and then leaves the address. */
 function followLink() {
@@ -19,7 +20,7 @@ function followLink() {
     adopt(capture, draft);
     sessionStorage.setItem("place", JSON.stringify({ capture }));
   } catch {
-    // It is no link of ours, and the page opens as it would without.
+    sessionStorage.setItem("place", JSON.stringify({ page: BROKEN_LINK }));
   }
   history.replaceState(null, "", location.pathname);
 }
@@ -45,8 +46,29 @@ function useCatalog(ticks) {
   return { ...state, reload };
 }
 
-function App() {
+/** The tab that is open. The browser's Back and Forward go through those that were. */
+function usePlace() {
   const [place, setPlace] = useKept("place", {});
+  useEffect(() => history.replaceState(place, ""), [place]);
+  useEffect(() => {
+    const follow = ({ state }) => state && setPlace(state);
+    addEventListener("popstate", follow);
+    return () => removeEventListener("popstate", follow);
+  }, []);
+  function go(to) {
+    if (to.page !== place.page || to.capture !== place.capture) history.pushState(to, "");
+    setPlace(to);
+  }
+  return { place, setPlace, go };
+}
+
+const Missing = ({ title, children }) =>
+  html`<main class="page">
+    <div class="card" role="alert"><${Empty} title=${title}>${children}<//></div>
+  </main>`;
+
+function App() {
+  const { place, setPlace, go } = usePlace();
   const ticks = useTicks(REFRESH_MS);
   const { catalog, error, reload } = useCatalog(ticks);
   const health = useSql(catalog && !isRefusal(error) && "SELECT * FROM whatif.health", ticks);
@@ -56,7 +78,7 @@ function App() {
       : health;
   // A name has two rows while its capture is being replaced.
   const captures = catalog?.captures.filter(({ state }) => state === "committed") ?? [];
-  const isPlaced = place.page || captures.some(({ name }) => name === place.capture);
+  const isPlaced = place.page || place.capture;
   const here = isPlaced ? place : captures.length ? { capture: captures[0].name } : { page: "Data" };
   useEffect(() => void (catalog && setPlace(here)), [Boolean(catalog)]);
 
@@ -64,12 +86,12 @@ function App() {
   if (!catalog) return html`<${Problem} error=${error} />`;
   const capture = captures.find(({ name }) => name === here.capture);
   const tab = (to, ...label) =>
-    html`<button aria-pressed=${to.page === here.page && to.capture === here.capture} onClick=${() => setPlace(to)}>
+    html`<button aria-pressed=${to.page === here.page && to.capture === here.capture} onClick=${() => go(to)}>
       ${label}
     </button>`;
   function onOpen(name, scenario) {
     if (scenario) startFrom(name, scenario);
-    setPlace({ capture: name });
+    go({ capture: name });
   }
   const shared = { catalog, reload, onOpen };
   return html`<nav>
@@ -86,6 +108,14 @@ function App() {
     </nav>
     <${LateOutcomes} />
     ${capture && html`<${Bench} key=${capture.name} listed=${capture} ...${shared} />`}
+    ${
+      here.capture &&
+      !capture &&
+      html`<${Missing} title=${`There is no capture ${here.capture}`}>
+        It may have been dropped or renamed, or you may lack the right to read it.
+      <//>`
+    }
+    ${here.page === BROKEN_LINK && html`<${Missing} title="This link is cut short or damaged">Ask for it again.<//>`}
     ${here.page === "Data" && html`<${Data} ...${shared} />`}
     ${here.page === "Scenarios" && html`<${Scenarios} captures=${captures} ...${shared} />`}
     ${here.page === "Cluster" && html`<${Cluster} captures=${catalog.captures} health=${known.result} ticks=${ticks} />`}`;

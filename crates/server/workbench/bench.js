@@ -6,9 +6,9 @@ import { describe } from "./catalog.js";
 import { Empty, Labelled, Problem, named } from "./parts.js";
 import { Filters } from "./picker.js";
 import { Builder } from "./scenario/builder.js";
-import { firstSteps, statementsOf, unfinished } from "./scenario/steps.js";
+import { firstSteps, isStep, statementsOf, unfinished } from "./scenario/steps.js";
 import { isInteger } from "./sql.js";
-import { html, useEffect, useState } from "./vendor/libraries.js";
+import { html, useEffect, useMemo, useState } from "./vendor/libraries.js";
 import { About, Age } from "./views/about.js";
 import { Evidence } from "./views/evidence.js";
 import { useFiltering } from "./views/filters.js";
@@ -45,6 +45,7 @@ function redraft(name, draft) {
 
 /** Takes a draft from a link. A link could hold any SQL, so typed statements are not run until the analyst says so. */
 export function adopt(name, draft) {
+  if (typeof name !== "string" || !draft.steps.every(isStep)) throw new Error("It is no draft.");
   const steps = draft.steps.map((step) => ({ ...step, typing: step.typing ?? step.sql, sql: undefined }));
   redraft(name, { ...draft, steps });
 }
@@ -67,6 +68,18 @@ export function Bench({ listed, catalog, reload }) {
   return html`<${Described} capture=${{ ...listed, ...capture }} catalog=${catalog} reload=${reload} />`;
 }
 
+/** Views are asked again when the capture or a named scenario has changed under them. An answer may tell before a poll does. */
+function useRound({ name, version, captured_at: listed }, { scenarios }, reload) {
+  const [heard, setHeard] = useState({});
+  const captured_at = heard.since === listed ? heard.captured_at : listed;
+  const statements = JSON.stringify(scenarios.map((own) => own.statements));
+  const onMoved = (own) => (setHeard({ since: listed, captured_at: own }), reload());
+  return useMemo(
+    () => ({ capture: name, captured_at, onMoved, version, statements }),
+    [listed, captured_at, version, statements],
+  );
+}
+
 function Described({ capture, catalog, reload }) {
   const [draft, setDraft] = useKept(keyOf(capture.name), { steps: firstSteps(capture) });
   const [cell, setCell] = useState(null);
@@ -77,14 +90,13 @@ function Described({ capture, catalog, reload }) {
   const measure = measures.find(({ name }) => name === draft.measure) ?? measures[0];
   const view = VIEWS.has(draft.view) ? draft.view : "Overview";
   const statements = statementsOf(draft.steps, capture);
-  // Views are asked again when the capture or a named scenario has changed under them.
-  const round = capture.version + catalog.scenarios.map((own) => own.statements);
+  const round = useRound(capture, catalog, reload);
   const sides = [...new Set([capture.relation, under(capture, statements)])].map((side) => `SELECT * FROM ${side}`);
-  const home = { relation: `(${sides.join(" UNION ALL ")}) AS sides` };
+  const home = { rows: `(${sides.join(" UNION ALL ")}) AS sides` };
   const filterable = capture.columns.map((column) => ({
     ...column,
-    home: column.role === "key" ? home : capture,
-    captured_at: round,
+    home: column.role === "key" ? home : { rows: capture.relation },
+    round,
   }));
   const given = { capture, catalog, draft, statements, round };
   const trials = VIEWS.get(view).trials?.(given) ?? [];

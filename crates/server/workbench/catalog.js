@@ -1,6 +1,6 @@
 // What exists: the tables, captures and named scenarios that the user may see, and what a capture is made of.
 import { records, run, runCompared } from "./api.js";
-import { isFigure, isId, isInteger, isMeasure, quote } from "./sql.js";
+import { isFigure, isId, isInteger, isMeasure, quote, string } from "./sql.js";
 
 const SAMPLE_ROWS = 10_000;
 
@@ -66,11 +66,14 @@ export async function describe(capture, catalog) {
   };
 }
 
-function classesOf(description, tables, catalog, { definition, captured_at }) {
+/** A table's rows as the capture has them, as an item of `FROM`. All figures rest on those, and not on today's. */
+export const asCaptured = (capture, table) => `sources(${string(capture.relation)}, ${string(table.relation)})`;
+
+function classesOf(description, tables, catalog, capture) {
   return [...Map.groupBy(records(description), (row) => row.class)].map(([text, rows]) => {
     const { action, table, scope } = rows[0];
     const relation = table && catalog.relation(table);
-    const described = (row) => columnOf({ ...row, captured_at }, relation, tables, definition ?? "");
+    const described = (row) => columnOf(row, relation, tables, capture);
     const columns = rows.filter((row) => row.column !== null).map(described);
     const [set, by] = ["set", "by"].map((use) => columns.filter((column) => column.use === use));
     return { text, action, table, relation, scope, set, by };
@@ -87,9 +90,9 @@ function equatedWith(name, definition) {
  * An integer that links tables gets a list of values for its control, and no slider. They are those of its `home`, the
  * smallest of those tables, where the column has the name `homeName`. No figure rests on this.
  */
-function columnOf(row, relation, tables, definition) {
+function columnOf(row, relation, tables, capture) {
   const name = row.column;
-  const names = [name, ...equatedWith(name, definition)];
+  const names = [name, ...equatedWith(name, capture.definition ?? "")];
   const nameIn = ({ columns }) => names.find((own) => columns.some((column) => column.name === own));
   const holders = relation ? tables.filter(nameIn) : [];
   const hasDomain =
@@ -97,7 +100,9 @@ function columnOf(row, relation, tables, definition) {
     row.values &&
     (row.action === "set" || row.class.toLowerCase().includes(`${quote(name)} in (`));
   const isKey = Boolean(relation) && isInteger(row.type) && (holders.length > 1 || isId({ ...row, name }));
-  const home = isKey && holders.length ? holders.at(-1) : { relation };
+  const table = isKey && holders.length ? holders.at(-1) : { name: row.table, relation };
+  const home = { ...table, rows: relation && asCaptured(capture, table) };
   const homeName = home.columns && nameIn(home);
-  return { ...row, name, hasDomain, isKey, home, homeName, values: row.values && JSON.parse(row.values) };
+  const values = row.values && JSON.parse(row.values);
+  return { ...row, name, hasDomain, isKey, home, homeName, values, round: capture.captured_at };
 }

@@ -1,5 +1,5 @@
 // Small things that several panels show.
-import { run, useAction, useSql, useTicks } from "./api.js";
+import { useAction, useSql, useTicks } from "./api.js";
 import { amount, change, grouped, tone } from "./decimal.js";
 import { isFigure } from "./sql.js";
 import { Papa, html, useEffect, useRef, useState } from "./vendor/libraries.js";
@@ -20,6 +20,8 @@ export function Problem({ error }) {
 
 export const Tile = ({ label, value, exact, note, tone }) =>
   html`<div class="tile"><span>${label}</span><b class=${tone} title=${exact}>${value}</b><small>${note}</small></div>`;
+
+export const Cautions = ({ texts }) => texts.map((text) => html`<p class="caution" role="status">${text}</p>`);
 
 export const counted = (rows) => `${grouped(rows)} ${rows === "1" ? "row" : "rows"}`;
 
@@ -101,11 +103,14 @@ const asText = (value) => value?.replace(/^(?=\s*[=+\-@]|[\t\r])/, "'");
 /** Quotes tell an empty text from NULL, and keep a spreadsheet from parting a text at its other separators. */
 const needsQuotes = (value) => /^$|[;\t]/.test(value);
 
-/** Of a view that shows only some rows, or subtotals among them, it takes `whole`: a statement, and perhaps names for its columns. */
-export function Export({ result, whole }) {
+/**
+ * Of a view that shows only some rows, or subtotals among them, it takes `whole`: a statement, and perhaps names for its
+ * columns. That is asked `beside` the view's own, so that the file and the screen have one version's figures.
+ */
+export function Export({ result, whole, beside, isStale }) {
   const exporting = useAction();
   async function download(signal) {
-    const { columns, rows } = whole ? await run(whole.sql, signal) : result;
+    const { columns, rows, isNew } = whole ? await beside(whole.sql, signal) : result;
     const areFigures = columns.map(({ type }) => isFigure(type));
     const lines = rows.map((row) => row.map((value, place) => (areFigures[place] ? value : asText(value))));
     const header = columns.map(({ name }, place) => asText(whole?.names?.[place] ?? name));
@@ -113,8 +118,12 @@ export function Export({ result, whole }) {
     const href = URL.createObjectURL(new Blob([Papa.BYTE_ORDER_MARK, csv, "\n"], { type: "text/csv" }));
     Object.assign(document.createElement("a"), { href, download: "result.csv" }).click();
     URL.revokeObjectURL(href);
+    return { isNew };
   }
-  return html`<button disabled=${exporting.isBusy} onClick=${() => exporting.start(download)}>Export CSV</button>
+  return html`<button disabled=${exporting.isBusy || isStale} onClick=${() => exporting.start(download)}>
+      Export CSV
+    </button>
+    ${exporting.result?.isNew && html`<span role="status">The data had changed. The file and the view have the new figures.</span>`}
     <${Problem} error=${exporting.error} />`;
 }
 

@@ -1,4 +1,4 @@
-// Choosing among the values that exist, and conditions made of such choices.
+// Choosing among the values that were captured, and conditions made of such choices.
 import { useSettled, useSql } from "./api.js";
 import { Field, Select, named } from "./parts.js";
 import { EMPTY_TEXT, equals, isGiven, isText, operators, quote, string } from "./sql.js";
@@ -12,7 +12,7 @@ function valuesSql({ name, isKey, home, homeName = name }, prefix) {
   const key = quote(homeName);
   const label = title ? `CASE WHEN count(*) = 1 THEN min(${quote(title.name)}) END` : "NULL";
   const condition = prefix ? `starts_with(lower(${key}::text), lower(${string(prefix)}))` : `${key} IS NOT NULL`;
-  return `SELECT ${key}, ${label} FROM ${home.relation} WHERE ${condition} GROUP BY 1 ORDER BY 1 LIMIT ${OPTIONS_MAX + 1}`;
+  return `SELECT ${key}, ${label} FROM ${home.rows} WHERE ${condition} GROUP BY 1 ORDER BY 1 LIMIT ${OPTIONS_MAX + 1}`;
 }
 
 /** A new value for a column. A key that no row has is pointed out, since a join would drop its rows in silence. */
@@ -21,14 +21,14 @@ export function NewValue(props) {
   const { name, type, home, homeName = name, isKey } = column;
   const isAsked = isKey && isGiven(value) && !added.includes(value);
   const found = useSql(
-    isAsked && `SELECT 1 FROM ${home.relation} WHERE ${equals({ name: homeName, type }, value)} LIMIT 1`,
-    column.captured_at,
+    isAsked && `SELECT 1 FROM ${home.rows} WHERE ${equals({ name: homeName, type }, value)} LIMIT 1`,
+    column.round,
   );
   return html`<${Picker} ...${props} /> ${
       !found.isStale &&
       found.result?.rows.length === 0 &&
       html`<p class="caution" role="status">
-        No row of ${home.name} has ${homeName} ${value}, so a join on it finds nothing.
+        No row of ${home.name} has ${homeName} ${value} in this capture, so a join on it finds nothing.
       </p>`
     }`;
 }
@@ -38,9 +38,9 @@ function Picker({ column, value = "", unset, added = [], onChange }) {
   const [prefix, setPrefix] = useState("");
   const id = useId();
   const isListed = column.values && (column.hasDomain || !column.isKey);
-  const all = useSql(!isListed && column.home.relation && valuesSql(column, ""), column.captured_at);
+  const all = useSql(!isListed && column.home.rows && valuesSql(column, ""), column.round);
   const settled = useSettled(prefix);
-  const matching = useSql(settled && all.result && valuesSql(column, settled), column.captured_at);
+  const matching = useSql(settled && all.result && valuesSql(column, settled), column.round);
   const rows = all.result?.rows ?? column.values?.map((own) => [own]) ?? (all.isStale ? [] : null);
   if (rows && rows.length <= OPTIONS_MAX) {
     const options = rows.map(([own, title]) =>

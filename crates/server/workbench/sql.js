@@ -1,4 +1,5 @@
 // Writing SQL. Whatever comes from a link, a file or the data goes through `quote`, `literal` or `text`.
+import { ungrouped } from "./decimal.js";
 
 const RESERVED = new Set(
   `all allow analyse analyze and any array as asc both by case cast check collate column constraint create cross
@@ -17,6 +18,11 @@ export const quote = (name) =>
 
 export const isInteger = (type) => /^(smallint|integer|bigint)/.test(type);
 export const isNumber = (type) => isInteger(type) || type.startsWith("numeric");
+/** How many places a number of this type is rounded to, if it is. */
+export function placesOf(type) {
+  const [isFixed, places = 0] = type.match(/^numeric\(\d+(?:,(\d+))?\)/) ?? [];
+  return isInteger(type) || isFixed ? Number(places) : undefined;
+}
 export const isFloat = (type) => /^(real|double precision)/.test(type);
 export const isFigure = (type) => isNumber(type) || isFloat(type);
 export const isId = ({ name, type }) => isInteger(type) && /(^|_)(id|key|code)$/.test(name);
@@ -32,8 +38,11 @@ export const string = (value) => `'${String(value).replaceAll("'", "''")}'`;
 /** A control's "" is no choice, so this stands for the empty text when that is picked. No real text has a zero byte. */
 export const EMPTY_TEXT = "\0";
 
-export const literal = (value, type) =>
-  isNumber(type) && isDecimal(value) ? String(value) : string(value === EMPTY_TEXT ? "" : value);
+/** A number may be written as the page shows it, as in −1,000.5. */
+export function literal(value, type) {
+  const plain = isFigure(type) ? ungrouped(String(value)) : value;
+  return isNumber(type) && isDecimal(plain) ? plain : string(plain === EMPTY_TEXT ? "" : plain);
+}
 
 /** A string that holds SQL. Dollars spare its reader the doubled quotes. */
 export const text = (sql) => (sql.includes("$$") || sql.endsWith("$") ? string(sql) : `$$${sql}$$`);

@@ -180,6 +180,12 @@ impl Session {
         self.has_committed |= self.block_status() == BlockStatus::Idle;
     }
 
+    /// When the capture of this whole name was made or last refreshed, in its block's snapshot. Absent if the user sees none.
+    pub async fn captured_at(&self, name: &str) -> Result<Option<String>> {
+        let found = self.transaction().find(name).await?.filter(|found| self.current_user.may_see(&found.entry));
+        Ok(found.and_then(|found| found.entry.origin()?.captured_at.to_text(Type::Timestamp)))
+    }
+
     /// Whether its block has writes that are not committed.
     pub fn has_changes(&self) -> bool {
         self.state.has_changes()

@@ -43,7 +43,7 @@ pub(crate) struct Asked<'a> {
     pub capture: &'a Capture,
     pub database: Database<'a>,
     /// For `sources()`: the table whose rows are wanted in place of the capture's, and the condition on the latter.
-    pub traced: Option<(&'a Table, Expr)>,
+    pub traced: Option<(&'a Table, Option<Expr>)>,
 }
 
 impl Asked<'_> {
@@ -175,11 +175,11 @@ impl<'a> Asker<'a> {
         let mut asked =
             self.prepare(&BTreeSet::from([capture.text.clone()]), &what_if.at(self.inputs)).await?.0.remove(0);
         asked.source = Source::Named(name.to_owned());
-        if let Answer::Sources { table, condition, .. } = answer {
+        if let Answer::Sources { table, condition, is_whole, .. } = answer {
             let mut binder = self.call.binder(self.scope);
             binder.move_to([self.inputs, &self.call.point].concat());
             let condition = binder.condition(condition, &found.entry.table.name, &own.fields)?;
-            asked.traced = Some((super::captured_table(self.scope, capture, table)?, condition));
+            asked.traced = Some((super::captured_table(self.scope, capture, table)?, (!is_whole).then_some(condition)));
         }
         Ok(asked)
     }

@@ -49,6 +49,13 @@ pub(super) async fn plan(call: &Call, asked: &Asked<'_>, is_gated: bool) -> Resu
         let inputs = database.inputs(&query).await?;
         return Ok((algebra::optimize(database.edited(query), &statistics(&inputs))?, inputs));
     };
+    let Some(condition) = condition else {
+        let mut fresh = algebra::Fresh::after([]);
+        let columns = table.columns.iter().map(|column| fresh.column(column.ty)).enumerate().collect();
+        let rows = Plan::Scan { source: algebra::Source::Named(table.name.clone()), columns };
+        let inputs = database.inputs(&rows).await?;
+        return Ok((algebra::optimize(rows, &statistics(&inputs))?, inputs));
+    };
     let traced = match capture.query().contains(&Plan::is_fence) {
         true => capture.bound_again(&asked.found.entry, |binder| binder.for_tracing().with_all_fences())?,
         false => capture.bound_again(&asked.found.entry, |binder| binder.for_tracing())?,

@@ -42,6 +42,8 @@ struct Request {
     /// Whether to refuse statements that count on their session to go on, as a person's in an editor may.
     #[serde(default)]
     self_contained: bool,
+    /// A capture of which the response is to tell the version that the statements have seen.
+    capture: Option<String>,
 }
 
 /// The address of an upload whose statements are too long for it.
@@ -58,6 +60,8 @@ struct Response {
     user: String,
     results: Vec<Answer>,
     notices: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    captured_at: Option<String>,
     elapsed_us: u64,
 }
 
@@ -145,14 +149,14 @@ async fn respond(
     }
     let started = Instant::now();
     let heard = Arc::new(Mutex::new(vec![]));
-    let arguments = request.parameters.into_iter().map(Argument::Untyped).collect();
+    let arguments = request.parameters.iter().cloned().map(Argument::Untyped).collect();
     let notices = collect_into(heard.clone());
     let mut exchange = Exchange { conversation, arguments, notices, data };
-    let results = exchange.run_all(&request.sql, request.with_baseline, request.self_contained).await;
+    let results = exchange.run_all(&request).await;
     let has_committed = conversation.has_committed();
-    let results = results.map_err(|error| Refusal { error, has_committed })?;
+    let (results, captured_at) = results.map_err(|error| Refusal { error, has_committed })?;
     let notices = std::mem::take(&mut *heard.lock());
-    let response = Response { user, results, notices, elapsed_us: started.elapsed().as_micros() as u64 };
+    let response = Response { user, results, notices, captured_at, elapsed_us: started.elapsed().as_micros() as u64 };
     send(response).await.map_err(|error| Refusal { error, has_committed })
 }
 
@@ -221,7 +225,9 @@ struct Exchange<'a> {
 
 impl Exchange<'_> {
     /// As the statements of one message, they are one transaction. So a scenario and its baseline read one snapshot.
-    async fn run_all(&mut self, sql: &str, with_baseline: bool, is_self_contained: bool) -> Result<Vec<Answer>> {
+    /// Also gives when the request's `capture` was captured.
+    async fn run_all(&mut self, request: &Request) -> Result<(Vec<Answer>, Option<String>)> {
+        let &Request { ref sql, with_baseline, self_contained: is_self_contained, ref capture, .. } = request;
         let mut results = vec![];
         let mut bytes = 0;
         let mut baseline_bytes = 0;
@@ -238,7 +244,7 @@ impl Exchange<'_> {
                     statement.command,
                     Command::CreateTable(_) | Command::CreateTableAs(_) | Command::CreateView(_)
                 );
-            if parsed.statements.len() > 1 || baseline.is_some() || may_be_refused {
+            if parsed.statements.len() > 1 || baseline.is_some() || may_be_refused || capture.is_some() {
                 self.conversation.session.begin_implicit_block();
             }
             let mut answer = self.audited(statement, baseline.is_some(), &mut bytes).await?;
@@ -258,12 +264,16 @@ impl Exchange<'_> {
         if let Some(left) = self.conversation.session.left_for_later().filter(|_| is_self_contained) {
             return Err(lost_with_the_session(left));
         }
+        let captured_at = match capture {
+            Some(name) => self.conversation.session.captured_at(name).await?,
+            None => None,
+        };
         self.conversation.end_implicit_block().await?;
         if self.conversation.session.has_changes() {
             let error = Error::new(Code::IN_TRANSACTION, "the request ends inside a transaction, which is rolled back");
             return Err(error.with_hint("Each request is a session of its own. End it with COMMIT."));
         }
-        Ok(results)
+        Ok((results, captured_at))
     }
 
     async fn audited(&mut self, statement: &Statement, with_keys: bool, bytes: &mut usize) -> Result<Answer> {

@@ -18,20 +18,18 @@ const PATTERNS = {
 const MARKS = { point: (value) => value, comma: (value) => value.replaceAll(".", "").replace(",", ".") };
 /** Whether its mark parts thousands or places, only other values can tell. */
 const EITHER = /^-?[1-9]\d{0,2}[.,]\d{3}$/;
-/** The most digits of the two sizes of `numeric(p,s)` that are kept differently. */
-const PRECISIONS = [18, 38];
 const LINES_A_PART = 10_000;
 
 function see(column, value) {
-  if (!value || column.types?.length === 0) return;
-  column.types = (column.types ?? Object.keys(PATTERNS)).filter((type) => PATTERNS[type].test(value));
+  if (!value) return;
+  const fits = (type) => PATTERNS[type].test(value);
+  column.values += 1;
+  column.figures += /^[^\p{L}]*\d[^\p{L}]*$/u.test(value);
+  if (column.types?.length === 0) return;
+  column.types = (column.types ?? Object.keys(PATTERNS)).filter(fits);
+  if (column.types.length === 0) column.culprit = value;
   if (EITHER.test(value)) column.doubtful ??= value;
   else column.showsItsMark ||= /[.,]/.test(value);
-  for (const mark of column.types.filter((type) => type in MARKS)) {
-    const [whole, places = ""] = MARKS[mark](value).replace("-", "").split(".");
-    const most = (column.digits[mark] ??= { whole: 0, scale: 0 });
-    [most.whole, most.scale] = [Math.max(most.whole, whole.length), Math.max(most.scale, places.length)];
-  }
 }
 
 const marksOf = ({ types = [] }) => (types[0] in MARKS ? types.filter((type) => type in MARKS) : []);
@@ -46,18 +44,21 @@ function markOf(column, columns, delimiter) {
   return possible.find((mark) => shown.has(mark) && (shown.size === 1 || delimiter === ","));
 }
 
+/** A fraction gets no scale, which would round what a scenario makes of it: 10% off 0.5 would be 0.5. */
 function typed(column, columns, delimiter) {
-  const { name, types: [type = "text"] = [], doubtful } = column;
-  if (!(type in MARKS)) return { name, type };
-  const mark = markOf(column, columns, delimiter);
-  if (!mark) return { name, type: "text", remark: doubtful && `${doubtful} may be a fraction or thousands` };
-  const { whole, scale } = column.digits[mark];
-  const precision = PRECISIONS.find((digits) => whole + scale <= digits);
-  return precision ? { name, type: `numeric(${precision},${scale})`, spelt: MARKS[mark] } : { name, type: "text" };
+  const { name, types: [type = "text"] = [], doubtful, culprit, figures, values } = column;
+  const mark = type in MARKS && markOf(column, columns, delimiter);
+  if (mark) return { name, type: "numeric", spelt: (value) => (PATTERNS[mark].test(value) ? MARKS[mark](value) : value) };
+  if (type in MARKS) {
+    const cause = doubtful ? `${doubtful} may be a fraction or thousands` : "a comma may part a list";
+    return { name, type: "text", caution: `The column ${name} is text, because ${cause}.` };
+  }
+  const isMisread = culprit && 2 * figures >= values;
+  return { name, type, caution: isMisread && `The column ${name} is text because of the value “${culprit}”.` };
 }
 
-/** `columns` have the names and the types that they are loaded under. */
-async function plainly(records, columns) {
+/** `columns` have the names and the types that they are loaded under. The names take the place of a header. */
+async function plainly(records, columns, hasHeader) {
   const quoted = (text) => `"${text.replaceAll('"', '""')}"`;
   function field(value, index) {
     const { type, spelt = String } = columns[index];
@@ -66,7 +67,7 @@ async function plainly(records, columns) {
   }
   const [parts, lines] = [[], []];
   function visit(cells) {
-    const isHeader = !parts.length && !lines.length;
+    const isHeader = hasHeader && !parts.length && !lines.length;
     lines.push(`${isHeader ? columns.map(({ name }) => quoted(name)) : cells.map(field)}\n`);
     if (lines.length === LINES_A_PART) parts.push(new Blob(lines.splice(0)));
   }
@@ -74,14 +75,25 @@ async function plainly(records, columns) {
   return new Blob([...parts, ...lines]);
 }
 
+function doubtOfHeader(columns) {
+  const unnamed = columns.slice(1).filter(({ name, values }) => !name.trim() && values > 0);
+  if (unnamed.length && columns.filter(({ name }) => name.trim()).length <= 1) {
+    throw new Error("The first line is a title, or names no columns. Remove what stands above the header.");
+  }
+  const value = columns.find(({ name, types = [] }) => types.some((type) => PATTERNS[type].test(name)))?.name;
+  if (value) return `The first line has the value ${value}, and is taken for the header. If it is a row, take HEADER out.`;
+  return unnamed.length > 0 && "The first line has no name for some columns. If it is a title, remove it from the file.";
+}
+
 export async function readCsv(file) {
   const records = await recordsOf(file);
   let seen;
   await records.each((cells) => {
     if (seen) seen.forEach((column, index) => see(column, cells[index]));
-    else seen = cells.map((name) => ({ name, digits: {} }));
+    else seen = cells.map((name) => ({ name, values: 0, figures: 0 }));
   });
   if (!seen) throw new Error("The file is empty.");
   const columns = seen.map((column) => typed(column, seen, records.delimiter));
-  return { columns, options: "FORMAT csv, HEADER", dataFor: (loaded) => plainly(records, loaded) };
+  const cautions = [doubtOfHeader(seen), ...columns.map(({ caution }) => caution)].filter(Boolean);
+  return { columns, cautions, options: "FORMAT csv, HEADER", dataFor: (...how) => plainly(records, ...how) };
 }

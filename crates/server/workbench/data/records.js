@@ -20,8 +20,17 @@ async function parse(file, options, visit) {
     new Promise((resolve, reject) => parser.write(text, (error) => (error ? reject(error) : resolve())));
   const text = file.stream().pipeThrough(new TextDecoderStream(encoding, { fatal: true }));
   await Promise.all([ended, text.pipeTo(new WritableStream({ write, close: () => parser.end() }))]).catch((error) => {
-    throw error instanceof TypeError ? new Error("The file is not in UTF-8. Save it as CSV UTF-8.") : error;
+    throw inPlainWords(error);
   });
+}
+
+function inPlainWords(error) {
+  if (error instanceof TypeError) return new Error("The file is not in UTF-8. Save it as CSV UTF-8.");
+  if (error.code === "CSV_RECORD_INCONSISTENT_FIELDS_LENGTH") {
+    const remedy = "Remove any title above the header, and quote each value that has the delimiter.";
+    return new Error(`The number of fields in line ${error.lines} is not that of the first line. ${remedy}`);
+  }
+  return error.code ? new Error(error.message) : error;
 }
 
 /** How many columns a delimiter gives the header, and whether it gives the first records as many. */
@@ -67,6 +76,8 @@ function withoutMergedLines({ record, raw }, { lines }) {
  * quoted. Empty rows are passed over, but in a single column they are values.
  */
 export async function recordsOf(file) {
+  // The parser cannot end before it has had some text. A byte order mark has two bytes or three.
+  if (file.size <= 3 && !/[^\s\ufffd]/.test(await file.text())) throw new Error("The file is empty.");
   const { isOneColumn, ...dialect } = await dialectOf(file);
   function each(visit, { tellsNull } = {}) {
     const cast = tellsNull && ((value, { quoting }) => (value || quoting ? value : null));

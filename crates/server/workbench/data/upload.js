@@ -1,7 +1,7 @@
 // A file becomes a table, in one transaction. The analyst sees the statements first, and may change names and types.
 import { upload, useAction } from "../api.js";
 import { Editor } from "../editor.js";
-import { Busy, Problem, counted, size } from "../parts.js";
+import { Busy, Cautions, Problem, counted, size } from "../parts.js";
 import { quote } from "../sql.js";
 import { html, useEffect, useState } from "../vendor/libraries.js";
 import { readCsv } from "./csv.js";
@@ -18,17 +18,19 @@ const nameOf = (text, otherwise) =>
 
 async function prepare(file) {
   const isParquet = (await file.slice(0, 4).text()) === "PAR1";
-  const { columns: found, options, dataFor = () => file } = await (isParquet ? readParquet(file) : readCsv(file));
+  const read = await (isParquet ? readParquet(file) : readCsv(file));
+  const { columns: found, options, cautions = [], dataFor = () => file } = read;
   const table = quote(nameOf(file.name.replace(/\.[^.]*$/, ""), "upload"));
   // A Parquet file's columns are taken by name.
   const names = found.map(({ name }, index) => (isParquet ? name.toLowerCase() : nameOf(name, `column${index + 1}`)));
   const unique = (name, index) => (!isParquet && names.indexOf(name) < index ? `${name}_${index + 1}` : name);
   const columns = found.map((column, index) => ({ ...column, name: unique(names[index], index) }));
-  const list = columns.map(({ name, type, remark }) => `  ${quote(name)} ${type}${remark ? ` /* ${remark} */` : ""}`);
+  const list = columns.map(({ name, type }) => `  ${quote(name)} ${type}`);
   const distribution = file.size <= REPLICATED_BYTES_MAX ? " DISTRIBUTED REPLICATED" : "";
   return {
     sql: `CREATE TABLE ${table} (\n${list.join(",\n")}\n)${distribution};\nCOPY ${table} FROM STDIN (${options})`,
-    dataFor: (sql) => dataFor(asEdited(columns, sql)),
+    cautions,
+    dataFor: (sql) => dataFor(asEdited(columns, sql), hasHeader(sql)),
   };
 }
 
@@ -40,6 +42,12 @@ function asEdited(columns, sql) {
   const isText = ({ name }, place) =>
     texts.some((own) => own[1].toLowerCase() === quote(name) || (isRenamed(own) && lineOf(own) === place));
   return columns.map((column, place) => (isText(column, place) ? { ...column, type: "text" } : column));
+}
+
+/** Whether the `COPY` still takes its first line for a header. */
+function hasHeader(sql) {
+  const bare = sql.replace(/--.*|\/\*[^]*?\*\/|"[^"]*"|'(?!(?:false|off)')[^']*'|'(false|off)'/gi, " $1 ");
+  return /\bSTDIN\b[^;]*\bHEADER\b(?!\s+(false|off|0)\b)/i.test(bare);
 }
 
 const outcomeOf = ({ tag }) => (tag.startsWith("COPY ") ? `Loaded ${counted(tag.slice(5))}` : tag);
@@ -74,6 +82,7 @@ export function Upload({ file, reload, onClose }) {
           />
         </div>`
       }
+      <${Cautions} texts=${loading.result?.notices ?? preparing.result?.cautions ?? []} />
       <${Problem} error=${preparing.error ?? loading.error} />
     </div>
   </section>`;

@@ -2,7 +2,7 @@
 import { NO_IMPACT, run, useAction, useSettled, useTries } from "../api.js";
 import { grouped } from "../decimal.js";
 import { Editor } from "../editor.js";
-import { Busy, Copy, Problem, Select, named } from "../parts.js";
+import { Busy, Cautions, Copy, Problem, Select, named } from "../parts.js";
 import { whatIf } from "../sql.js";
 import { html, useEffect, useState } from "../vendor/libraries.js";
 import { Lever } from "./levers.js";
@@ -67,7 +67,7 @@ export function Builder({ capture, catalog, reload, draft, edit, statements, rou
       edit=${(parts) => edit({ steps: steps.with(index, { ...own, ...parts }) })}
       onRaise=${index > 0 && (() => edit({ steps: steps.toSpliced(index - 1, 2, own, steps[index - 1]) }))}
       onRemove=${() => edit({ steps: steps.toSpliced(index, 1) })}
-      ...${{ capture, catalog, reload }}
+      ...${{ capture, catalog, reload, round }}
     />`;
   const offer = (line) =>
     html`<button title=${line.text} onClick=${() => add(newLever(line))}>
@@ -110,11 +110,11 @@ export function Builder({ capture, catalog, reload, draft, edit, statements, rou
   </div>`;
 }
 
-function Step({ step, number, report, edit, onRaise, onRemove, inserted, capture, catalog, reload }) {
+function Step({ step, number, report, edit, onRaise, onRemove, inserted, capture, catalog, reload, round }) {
   const line = classOf(step, capture);
   const ofClass = (verb, Body) =>
     line
-      ? [verb, subjectOf(line), html`<${Body} ...${{ step, line, edit, inserted, capture }} />`]
+      ? [verb, subjectOf(line), html`<${Body} ...${{ step, line, edit, inserted, capture, round }} />`]
       : ["Left out", "", html`<p class="quiet">The capture no longer declares <code>${step.class}</code>.</p>`];
   const [verb, subject, body] = {
     lever: () => ofClass(VERBS[line?.action], Lever),
@@ -147,7 +147,7 @@ function Step({ step, number, report, edit, onRaise, onRemove, inserted, capture
     </header>
     ${body}
     <${Problem} error=${error} />
-    ${!isStale && cautions.map((caution) => html`<p class="caution" role="status">${caution}</p>`)}
+    ${!isStale && html`<${Cautions} texts=${cautions} />`}
     ${missing.length > 0 && html`<${Rerun} lines=${missing} capture=${capture} reload=${reload} />`}
   </section>`;
 }

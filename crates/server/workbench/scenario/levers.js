@@ -1,12 +1,14 @@
 // The controls of a step that moves a declared class.
-import { fromDigits, grouped, scaleOf, toDigits, ungrouped } from "../decimal.js";
+import { fromDigits, grouped, plainest, scaleOf, toDigits, ungrouped } from "../decimal.js";
 import { Field } from "../parts.js";
 import { Filters, NewValue } from "../picker.js";
-import { isDecimal, isGiven, isInteger } from "../sql.js";
+import { isDecimal, isGiven, placesOf } from "../sql.js";
 import { html } from "../vendor/libraries.js";
 import { isProportional, isQuantity } from "./steps.js";
 
 const PERCENT_MAX = 50;
+/** Rounding a value of so many last places changes it by a twentieth of a percent at most. */
+const SLIGHT_FROM_UNITS = 1000;
 
 function controlOf(step, column, line) {
   if (line.action === "insert") return Plain;
@@ -27,7 +29,6 @@ export function Lever({ step, line, edit, inserted }) {
     const Control = controlOf(step, column, line);
     // Without the column's bounds, nothing tells a price from a fraction.
     const hasBoth = line.action === "update" && isQuantity(column) && column.least === null;
-    const isRounded = part === "percent" && isGiven(value) && isInteger(column.type);
     return html`<div class="control ${isGiven(value) && "set"}">
       <code title=${column.name}>${column.name}</code>
       ${
@@ -40,12 +41,22 @@ export function Lever({ step, line, edit, inserted }) {
               />`
           : html`<${Control} unset=${column.default ?? "as is"} added=${inserted(column)} ...${propsOf(part)} />`
       }
-      ${isRounded && html`<p class="caution">${column.name} holds whole numbers, so each new value is rounded.</p>`}
+      ${isGiven(value) && html`<${Rounding} column=${column} values=${part === "to" && [value]} />`}
     </div>`;
   }
   return html`${line.set.map(control)}
     <${Filters} columns=${line.by} filters=${step.filters} onChange=${(filters) => edit({ filters })} />
     ${line.scope && html`<code class="quiet">only where ${line.scope}</code>`}`;
+}
+
+/** Says so if a column's type rounds these `values`. Without any, they are proportions of its own. */
+export function Rounding({ column: { name, type, least }, values }) {
+  const places = placesOf(type);
+  const isRounded = (value) => isDecimal(ungrouped(value)) && scaleOf(plainest(value)) > places;
+  if (places === undefined || (values && !values.some(isRounded))) return null;
+  const holds = places ? `${places} decimal ${places === 1 ? "place" : "places"}` : "whole numbers";
+  const isSlight = !values && places > 0 && Math.abs(least) * 10 ** places >= SLIGHT_FROM_UNITS;
+  return html`<p class=${isSlight ? "quiet" : "caution"}>${name} holds ${holds}, so each new value is rounded.</p>`;
 }
 
 const Slider = ({ column, onChange, ...range }) =>

@@ -1,10 +1,11 @@
 // A price sheet: a grid of new values by key, to be typed in or pasted from a spreadsheet.
 import { useSql } from "../api.js";
-import { isStale } from "../cluster.js";
+import { asCaptured } from "../catalog.js";
 import { plainest } from "../decimal.js";
 import { Field, Labelled, named } from "../parts.js";
-import { isDecimal, isGiven, isNumber, quote, string, where } from "../sql.js";
+import { isDecimal, isGiven, isNumber, quote, where } from "../sql.js";
 import { Papa, html } from "../vendor/libraries.js";
+import { Rounding } from "./levers.js";
 import { isQuantity, namingColumn, noteOf, scopeOf } from "./steps.js";
 
 const ROWS_MAX = 300;
@@ -27,33 +28,39 @@ export function newSheet(line) {
  * Lines of a key and a value, perhaps under a header. In a cell, values alone go to the rows from there on, whose `keys`
  * are given: so an empty line keeps its place, and a comma is part of its number.
  */
-function pastedEntries(pasted, { key, column }, keys) {
+function pastedEntries(pasted, { key, column }, isKnown, keys) {
   const delimiter = keys || pasted.includes("\t") ? "\t" : pasted.includes(";") ? ";" : ",";
   const all = Papa.parse(pasted, { delimiter, transform: (cell) => cell.trim() }).data;
-  if (keys && !pasted.includes("\t")) return all.slice(0, keys.length).map(([value], at) => [keys[at], value]);
+  const spelt = (name) => name.toLowerCase().replace(/[\s_]+/g, " ");
+  if (keys && !pasted.includes("\t")) {
+    const values = all.slice(Number(spelt(all[0][0]).includes(spelt(column))));
+    return values.slice(0, keys.length).map(([value], at) => [keys[at], value]);
+  }
   const lines = all.filter((cells) => cells.some(isGiven));
-  const places = [key, column].map((name) => lines[0]?.findIndex((cell) => cell.toLowerCase() === name.toLowerCase()));
-  if (places.includes(-1)) return lines.map(([own, ...rest]) => [own, rest.join(delimiter).trim()]);
-  return lines.slice(1).map((cells) => places.map((place) => cells[place] ?? ""));
+  const [first = []] = lines;
+  const [ofKey, ofValue] = [key, column].map((name) => first.findIndex((cell) => spelt(cell) === spelt(name)));
+  if (ofKey >= 0 && ofValue >= 0) return lines.slice(1).map((cells) => [cells[ofKey] ?? "", cells[ofValue] ?? ""]);
+  const isSwapped = first.length === 2 && (ofKey === 1 || ofValue === 0);
+  // A header may have other names. It is then no row's key, beside a word.
+  const hasHeader = isSwapped || ofKey === 0 || (!isKnown(first[0]) && /\p{L}/u.test(first[1] ?? "") && lines.length > 1);
+  const pairs = lines.slice(Number(hasHeader)).map((cells) => (isSwapped ? cells.toReversed() : cells));
+  return pairs.map(([own, ...rest]) => [own, rest.join(delimiter).trim()]);
 }
 
-export function Sheet({ step, line, edit, capture }) {
-  // The figures rest on the rows as they were captured. Once the table has moved on, only those that fed one can be had.
-  const rows = isStale(capture)
-    ? `sources(${string(capture.relation)}, ${string(line.relation)}, 'true')`
-    : line.relation;
+export function Sheet({ step, line, edit, capture, round }) {
+  const rows = asCaptured(capture, line);
   const [key, column] = [step.key, step.column].map(quote);
   const filter = where([`${key} IS NOT NULL`, ...scopeOf(line)]);
-  const { result } = useSql(
+  const { result, isStale } = useSql(
     `SELECT ${key}, min(${column}), max(${column}) FROM ${rows}${filter} GROUP BY 1 ORDER BY 1 LIMIT ${ROWS_MAX}`,
-    capture.version,
+    round,
   );
   const type = line.by.find(({ name }) => name === step.key)?.type ?? "text";
   const spelt = (own) => (isNumber(type) && isDecimal(own) ? plainest(own) : own);
   const now = new Map(
     result?.rows.map(([own, least, most]) => [spelt(own), least === most ? least : `${least} to ${most}`]),
   );
-  const isWhole = result && !isStale(capture) && now.size < ROWS_MAX;
+  const isWhole = result && !isStale && now.size < ROWS_MAX;
   const entries = new Map(step.entries);
   const keys = [...new Set([...now.keys(), ...entries.keys()])];
   const enter = (more) =>
@@ -62,12 +69,14 @@ export function Sheet({ step, line, edit, capture }) {
     const pasted = event.clipboardData.getData("text/plain").replace(/\r?\n$/, "");
     if (from !== undefined && !/[\t\n]/.test(pasted)) return;
     event.preventDefault();
-    enter(pastedEntries(pasted, step, from !== undefined && keys.slice(from)));
+    enter(pastedEntries(pasted, step, (own) => now.has(spelt(own)), from !== undefined && keys.slice(from)));
   }
   const row = (own, at) =>
     html`<tr key=${own}>
       <th>${own}</th>
-      <td class="quiet">${now.has(own) ? now.get(own) : isWhole && html`<span class="fall">no such row</span>`}</td>
+      <td class="quiet">
+        ${now.has(own) ? !isStale && now.get(own) : isWhole && html`<span class="fall">no such row</span>`}
+      </td>
       <td>
         <${Field}
           label=${`${step.column} of ${own}`}
@@ -106,6 +115,7 @@ export function Sheet({ step, line, edit, capture }) {
         </tbody>
       </table>
     </div>
+    <${Rounding} column=${line.set.find(({ name }) => name === step.column)} values=${[...entries.values()]} />
     ${keys.length > 2 * ROWS_MAX && html`<p class="quiet">And ${keys.length - 2 * ROWS_MAX} more, which apply too.</p>`}
     <input
       type="text"

@@ -5,9 +5,15 @@
 // - a `saved` scenario's `name`;
 // - or `typed` SQL, of which `sql` has been applied and `typing` not yet.
 import { fromDigits, scaleOf, toDigits } from "../decimal.js";
-import { conditionsOf, isDecimal, isGiven, isNumber, isText, literal, quote, where } from "../sql.js";
+import { conditionsOf, isDecimal, isGiven, isNumber, isText, literal, quote, string, where } from "../sql.js";
 
 const NEW_LINE = "\n    ";
+
+/** Whether something that came in a link has the parts of its kind. */
+export function isStep(step) {
+  const parts = { lever: ["to", "percent", "filters"], sheet: ["key", "column", "entries"], saved: ["name"], typed: [] };
+  return Object.hasOwn(parts, step.kind) && parts[step.kind].every((part) => step[part]);
+}
 
 /** What a step notes of its class: its text, and what it is about, which stays when the class is made wider. */
 export const noteOf = (line) => ({ class: line.text, about: aboutOf(line) });
@@ -90,7 +96,9 @@ function sheetStatement(step, line) {
   const column = line.set.find(({ name }) => name === step.column);
   const entries = step.entries.filter(([, value]) => isGiven(value));
   if (!key || !column || !entries.length) return null;
-  const typed = (value, { type }) => literal(value, type) + (isText(type) || isNumber(type) ? "" : `::${type}`);
+  // From another country's spreadsheet, 1,500 is one and a half. As a string it is refused.
+  const plain = (value, type) => (/^[-−]?\d+,\d{3}$/.test(value) ? string(value) : literal(value, type));
+  const typed = (value, { type }) => plain(value, type) + (isText(type) || isNumber(type) ? "" : `::${type}`);
   const rows = entries.map(([own, value]) => `(${typed(own, key)}, ${typed(value, column)})`);
   const filter = where([`${quote(key.name)} = sheet_key`, ...scopeOf(line)], NEW_LINE);
   const sheet = `(VALUES ${rows.join(", ")}) AS sheet (sheet_key, sheet_value)`;

@@ -1,13 +1,13 @@
 // The total as one lever moves, with the others where they are; and the position at which it meets a goal.
 import { records, useAnswer } from "../api.js";
 import { COLOURS, Plot } from "../chart.js";
-import { amount, fromDigits, grouped, ungrouped } from "../decimal.js";
+import { amount, compare, fromDigits, grouped } from "../decimal.js";
 import { Empty, Field, Labelled, Tile } from "../parts.js";
-import { rangeOf } from "../scenario/levers.js";
+import { Rounding, rangeOf } from "../scenario/levers.js";
 import { classOf, isProportional, isQuantity, statementsOf } from "../scenario/steps.js";
 import { isGiven, literal, quote, whatIf } from "../sql.js";
 import { html } from "../vendor/libraries.js";
-import { Frame, nameOf, totalSql } from "./view.js";
+import { Frame, nameOf, totalSql, under } from "./view.js";
 
 const POINTS = 20n;
 const VERDICTS = {
@@ -24,7 +24,7 @@ function inputsOf({ draft, capture }) {
     const line = step.kind === "lever" && !step.isOff && classOf(step, capture);
     return (line ? line.set.filter(isQuantity) : []).map((column) => {
       const { name } = column;
-      const input = { step, name, id: `${step.id} ${name}`, label: `${index + 1} · ${name}` };
+      const input = { step, column, name, id: `${step.id} ${name}`, label: `${index + 1} · ${name}` };
       if (isProportional(step, column, line)) {
         const expression = `${quote(name)} * (1 + $swept * 0.01)`;
         return { ...input, expression, unit: "%", grain: "0.01", range: { from: "-50", to: "50", by: "5" } };
@@ -38,7 +38,7 @@ function inputsOf({ draft, capture }) {
   });
 }
 
-const number = (value) => literal(ungrouped(String(value).replace(/^\s*\+|%\s*$/g, "")), "numeric");
+const number = (value) => literal(String(value).replace(/^\s*\+|%\s*$/g, ""), "numeric");
 
 function settingsOf(scope) {
   const { capture, draft } = scope;
@@ -55,13 +55,25 @@ Sweep.trials = (scope) => {
   return input ? [over("SWEEP", range.by)] : [];
 };
 
+/** Rounding may give the least changes the result of none, and `SEEK` any of them. So that of none is asked too, as `unmoved`. */
+function seekSql(scope, goal) {
+  const { input, range, over } = settingsOf(scope);
+  const seek = `${over("SEEK", input.grain)}\nSO THAT (${totalSql(scope)}) = ${goal}`;
+  if (input.unit !== "%" || !(number(range.from) * number(range.to) <= 0)) return seek;
+  const statements = statementsOf(scope.draft.steps, scope.capture, { ...input, expression: quote(input.name) });
+  return `SELECT *, (${totalSql(scope, under(scope.capture, statements))}) AS unmoved\nFROM (${seek}\n) AS found`;
+}
+
+const leastChange = (found) =>
+  found.unmoved && compare(found.unmoved, found.result) === 0 ? { ...found, swept: "0.00" } : found;
+
 export function Sweep(scope) {
   const { draft, edit, round, measure } = scope;
   const { inputs, input, range, over } = settingsOf(scope);
   const total = totalSql(scope);
   const goal = isGiven(draft.goal) ? number(draft.goal) : `(${total})`;
   const curve = useAnswer(input && { sql: `${over("SWEEP", range.by)}\n${total}`, input, measure }, round);
-  const seek = useAnswer(input && { sql: `${over("SEEK", input.grain)}\nSO THAT (${total}) = ${goal}`, input }, round);
+  const seek = useAnswer(input && { sql: seekSql(scope, goal), input }, round);
   if (!input) {
     return html`<div class="card"><${Empty} title="No lever to sweep">Add a statement that changes a number.<//></div>`;
   }
@@ -90,10 +102,11 @@ export function Sweep(scope) {
       onChange=${(value) => edit({ goal: value })}
     />
   </label>`;
-  const found = seek.result && records(seek.result)[0];
+  const found = seek.result && leastChange(records(seek.result)[0]);
   const isOnCurve = found && seek.isStale === curve.isStale && seek.asked.input.id === curve.asked?.input.id;
   return html`<${Frame} title="Sweep" answer=${curve} controls=${controls}>
       ${curve.result && html`<${Curve} points=${records(curve.result)} found=${isOnCurve && found} ...${curve.asked} />`}
+      ${input.unit === "%" && html`<${Rounding} column=${input.column} />`}
     <//>
     <${Frame} title="Goal seek" answer=${seek} controls=${goalField}>
       ${

@@ -2,6 +2,7 @@
 import { COLOURS, Plot } from "../chart.js";
 import { change } from "../decimal.js";
 import { Empty, Labelled, named } from "../parts.js";
+import { Rounding } from "../scenario/levers.js";
 import { factorOf, isQuantity, namingColumn, scopeOf } from "../scenario/steps.js";
 import { joined, literal, quote, string, where } from "../sql.js";
 import { html } from "../vendor/libraries.js";
@@ -29,14 +30,14 @@ function settingsOf(scope) {
   const splits = new Map(named(lines.flatMap(({ by }) => by.filter(({ values }) => values))));
   const split = draft.split ?? (lines[0] && namingColumn(lines[0])?.name);
   const swing = SWINGS.includes(draft.swing) ? draft.swing : "10";
-  return { splits, split, swing, sweeps: inputs.map((input) => sweepOf(scope, input, split, swing)) };
+  return { inputs, splits, split, swing, sweeps: inputs.map((input) => sweepOf(scope, input, split, swing)) };
 }
 
 Tornado.trials = (scope) => settingsOf(scope).sweeps.map(({ trial }) => trial);
 
 export function Tornado(scope) {
   const { capture, edit, statements, round } = scope;
-  const { splits, split, swing, sweeps } = settingsOf(scope);
+  const { inputs, splits, split, swing, sweeps } = settingsOf(scope);
   if (!sweeps.length) {
     return html`<div class="card">
       <${Empty} title="No quantity may change">The capture declares no number that a scenario can set.<//>
@@ -68,7 +69,8 @@ SELECT * FROM swings ORDER BY abs(higher - lower) DESC NULLS LAST, input LIMIT $
       value=${split}
       onChange=${(own) => edit({ split: own })}
     />`;
-  return html`<${View} title="Sensitivities" question=${{ sql, swing }} ...${{ round, controls, draw }} />`;
+  return html`<${View} title="Sensitivities" question=${{ sql, swing }} ...${{ round, controls, draw }} />
+    ${inputs.map(({ column }) => html`<${Rounding} column=${column} />`)}`;
 }
 
 function draw(rows, { swing }) {

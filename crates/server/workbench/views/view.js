@@ -47,7 +47,8 @@ export function View({ title, question, round, controls, draw }) {
   return html`<${Frame} title=${title} answer=${answer} controls=${controls}>${drawing}<//>`;
 }
 
-export function Frame({ title, answer: { asked, result, error, isStale, retry, cancel }, controls, children }) {
+export function Frame({ title, answer, controls, children }) {
+  const { asked, result, error, isStale, retry, cancel } = answer;
   const [isOpen, setOpen] = useState(false);
   return html`<section class="card view" aria-label=${title} aria-busy=${Boolean(isStale)}>
     <header>
@@ -66,7 +67,7 @@ export function Frame({ title, answer: { asked, result, error, isStale, retry, c
           <${Copy}
             label="Copy SQL"
             text=${() => asked.sql}
-          />${result && html`<${Export} result=${result} whole=${asked.whole} />`}
+          />${result && html`<${Export} ...${answer} whole=${asked.whole} />`}
         </footer>
       </div>`
     }

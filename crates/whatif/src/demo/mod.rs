@@ -48,7 +48,7 @@ pub struct DemoFlags {
     /// How many calls to generate
     #[arg(long, value_name = "N", default_value_t = 15_000_000)]
     calls: u64,
-    /// The folder for the node's state [default: a temporary one, removed at the end]
+    /// The folder for the node's state. One that has data is served as it is [default: a temporary one, removed at the end]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// Where PostgreSQL's clients connect [default: 127.0.0.1:15432, or a free port]
@@ -112,6 +112,11 @@ struct Answer {
 
 impl Tour {
     async fn give(&mut self, rows_made: &AtomicU64) -> Result<()> {
+        if !self.ask("SELECT name FROM whatif.tables UNION ALL SELECT name FROM whatif.captures").await?.rows.is_empty()
+        {
+            heading("This folder has data, which is served as it is. For the tour, give --data an empty one.");
+            return Ok(());
+        }
         let capture = self.workload.capture(CAPTURE).context("the workload has no revenue report")?.clone();
         heading("Larkspur Mobile has a year of calls.");
         self.load(rows_made).await?;
@@ -134,7 +139,6 @@ impl Tour {
 
     async fn capture(&mut self, name: &str, create: &str) -> Result<()> {
         sql(create);
-        self.ask(&format!("DROP CAPTURE IF EXISTS {name}")).await?;
         let bar = show::spinner("capture");
         let elapsed = self.ask_showing(create, &bar).await?.elapsed;
         bar.finish_and_clear();
@@ -144,9 +148,10 @@ impl Tour {
         Ok(())
     }
 
+    /// All tables or none, so that a tour which is stopped here starts again.
     async fn load(&mut self, rows_made: &AtomicU64) -> Result<()> {
+        self.ask("BEGIN").await?;
         for table in self.workload.tables.clone() {
-            self.ask(&format!("DROP TABLE IF EXISTS {}", table.name)).await?;
             self.ask(&table.create(&self.generator)).await?;
             let (rows, copy) = (self.generator.rows(table.name), self.generator.copy(table.name));
             let bar = show::bar(&table.name.to_string(), rows);
@@ -165,7 +170,7 @@ impl Tour {
                 show::grouped(&rows.to_string())
             );
         }
-        Ok(())
+        self.ask("COMMIT").await.map(drop)
     }
 
     async fn compare(&mut self, capture: &Capture, statements: &[String]) -> Result<()> {

@@ -1,7 +1,11 @@
 """A page in Chromium, on a laptop's screen, that must raise no error and ask nothing of any other address."""
 
 import shutil
+import subprocess
+from base64 import b64decode, b64encode
 from contextlib import contextmanager
+from hashlib import sha256
+from pathlib import Path
 
 from playwright.sync_api import expect, sync_playwright
 
@@ -26,6 +30,13 @@ def opened(address, flags=()):
             yield page
         finally:
             assert complaints == [], complaints
+
+
+def trusting(certificate: str | Path) -> str:
+    """The flag by which the browser trusts this one key, and no other that it does not know."""
+    key = subprocess.check_output(["openssl", "x509", "-pubkey", "-noout", "-in", certificate], text=True)
+    digest = b64encode(sha256(b64decode("".join(key.splitlines()[1:-1]))).digest()).decode()
+    return f"--ignore-certificate-errors-spki-list={digest}"
 
 
 def tile(page, label):

@@ -3,79 +3,19 @@
 import codecs
 import csv
 import io
-import sys
 from datetime import UTC, datetime
-from unittest import TestCase, main
+from unittest import main
 
 import pandas
-import psycopg
 import pyarrow
 import pyarrow.parquet
-from browser import opened, tile
 from playwright.sync_api import expect
 from spreadsheet import opened_in_a_spreadsheet
+from workbench_case import Workbench
 
-ADDRESS = f"http://{sys.argv.pop()}/"
 DOUBLED = "WHAT IF (UPDATE plans SET rate = rate * 2)"
 HALVED = "WHAT IF (UPDATE plans SET rate = rate / 2)"
 ALL = "1,700,000,000,000,000,000.04"
-
-
-class Workbench(TestCase):
-    def setUp(self):
-        self.database = self.enterContext(psycopg.connect(autocommit=True))
-        self.page = self.enterContext(opened(ADDRESS))
-        self.click("usage")
-
-    def make(self, sql, undo, capture=None):
-        self.database.execute(sql)
-        self.addCleanup(self.database.execute, undo)
-        if capture:
-            self.page.reload()
-            self.click(capture)
-
-    def ask(self, sql):
-        return self.database.execute(sql).fetchall()
-
-    def button(self, name):
-        return self.page.get_by_role("button", name=name, exact=True)
-
-    def click(self, name):
-        self.button(name).click()
-
-    def field(self, label):
-        return self.page.get_by_label(label, exact=True)
-
-    def enter(self, label, text):
-        self.field(label).fill(text)
-        self.field(label).press("Enter")
-
-    def slide(self, name, position):
-        self.page.get_by_role("slider", name=name).fill(position)
-
-    def tile(self, label):
-        return tile(self.page, label)
-
-    def expect_text(self, text):
-        expect(self.page.locator("main")).to_contain_text(text)
-
-    def run_sql(self, sql):
-        self.click("Data")
-        self.field("SQL").fill(sql)
-        self.click("Run")
-
-    def exported_file(self):
-        with self.page.expect_download() as download:
-            self.click("Export CSV")
-        return download.value.path().read_bytes()
-
-    def exported(self):
-        return self.exported_file().decode("utf-8-sig")
-
-    def await_a_poll(self):
-        """Returns once the page has drawn a catalog that it read after this call."""
-        self.make("CREATE CAPTURE polled AS SELECT count(*) FROM plans", "DROP CAPTURE polled")
-        expect(self.button("polled")).to_be_visible()
 
 
 class Levers(Workbench):
@@ -659,15 +599,15 @@ class Files(Workbench):
         files = [
             (
                 'sku,item,price\n1,Monitor 24",199.00\n2,Robert "Bob" Smith,5\n3,Monitor 27",299.00\n4,"",\n',
-                ['1|Monitor 24"|199.00', '2|Robert "Bob" Smith|5.00', '3|Monitor 27"|299.00', "4||None"],
+                ['1|Monitor 24"|199.00', '2|Robert "Bob" Smith|5', '3|Monitor 27"|299.00', "4||None"],
             ),
-            ('name,rate\na,0.5\n"Best" plan,0.7\nc,0.049\n', ['"Best" plan|0.700', "a|0.500", "c|0.049"]),
-            ('name,rate\r\na,0.5\r\n"b\r\n""",0.7\nc,0.049\rd,0.125', ["a|0.500", 'b\r\n"|0.700', "c|0.049", "d|0.125"]),
+            ('name,rate\na,0.5\n"Best" plan,0.7\nc,0.049\n', ['"Best" plan|0.7', "a|0.5", "c|0.049"]),
+            ('name,rate\r\na,0.5\r\n"b\r\n""",0.7\nc,0.049\rd,0.125', ["a|0.5", 'b\r\n"|0.7', "c|0.049", "d|0.125"]),
             ("Ort;Kunden;Preis\nNord;1.250;9,90\n;;\nSüd;980;12,50\n", ["Nord|1250|9.90", "Süd|980|12.50"]),
             ("Ort;Kunden\nNord;1.250\nSüd;980\n", ["Nord|1.250", "Süd|980"]),
-            ("a;b;c\n1.250;0.5;x\n2;1;y\n", ["1.250|0.5|x", "2.000|1.0|y"]),
+            ("a;b;c\n1.250;0.5;x\n2;1;y\n", ["1.250|0.5|x", "2|1|y"]),
             ("sep=;\nProdukt;Preis, netto\nTee;2,50\n", ["Tee|2.50"]),
-            ("Price €,Price $\n1.250,2\n3,4\n", ["1.250|2", "3.000|4"]),
+            ("Price €,Price $\n1.250,2\n3,4\n", ["1.250|2", "3|4"]),
             ("\nn\n1\n\n2\n", ["1", "2", "None"]),
             ("slot,n\n2026-03-01 10:00-11:00,1\n", ["2026-03-01 10:00-11:00|1"]),
             ('a,b\n"""x\\"" y",1\n', ['"x\\" y|1']),
@@ -684,7 +624,7 @@ class Files(Workbench):
         self.offer("parts.csv", b"code;price\n100.200.300;1,50\n")
         statements = self.field("The table's statements")
         expect(statements).to_contain_text("code numeric")
-        statements.fill(statements.inner_text().replace("code numeric(18,0)", "code text"))
+        statements.fill(statements.inner_text().replace("code numeric", "code text"))
         self.click("Load")
         self.expect_text("Loaded 1 row")
         self.assertEqual(self.ask("SELECT code, price::text FROM parts"), [("100.200.300", "1.50")])
@@ -692,7 +632,11 @@ class Files(Workbench):
     def test_a_csv_file_that_cannot_be_read_for_certain_names_the_cause(self):
         for content, says in [
             (b"Produkt;Preis, netto\nTee;2,50\n", "by commas or by semicolons"),
-            (b"a,b\n1,2\n3,4,5\n", "line 3"),
+            (b"a,b\n1,2\n3,4,5\n", "number of fields in line 3"),
+            (b"", "The file is empty"),
+            (codecs.BOM_UTF8, "The file is empty"),
+            (b"\r\n\r\n\r\n", "The file is empty"),
+            (b"Prices,,\nplan,fee,units\na,1,2\n", "title"),
             (b'a,b\n1,"open\n2,x\n', "Quote Not Closed"),
             (b'sku,item,price\n1,"TV 55\\"",100\n2,"TV 65\\"",200\n', "backslash before a quote"),
             (b'sku,item,price\n1,"TV 55"",100\n2,"TV 65"",200\n', "quote that is not doubled"),
@@ -700,7 +644,35 @@ class Files(Workbench):
         ]:
             self.offer("unclear.csv", content)
             expect(self.page.get_by_role("alert")).to_contain_text(says)
+            expect(self.page.get_by_role("alert")).not_to_contain_text("CSV_")
             expect(self.button("Load")).to_have_count(0)
+
+    def test_a_cut_of_uploaded_prices_is_not_rounded_away(self) -> None:
+        self.load("priced.csv", b"plan,price\na,1.5\nb,0.5\nc,2.5\n")
+        self.expect_text("Loaded 3 rows")
+        capture = "CREATE CAPTURE summed AS SELECT sum(price) AS total FROM priced ALLOW (UPDATE priced SET price)"
+        self.make(capture, "DROP CAPTURE summed", "summed")
+        self.slide("price", "-10")
+        self.expect_text("−10.00% of the baseline")
+        expect(self.page.get_by_text("is rounded")).to_have_count(0)
+
+    def test_a_first_line_is_a_row_as_it_is_once_header_is_taken_out(self) -> None:
+        for number, options in enumerate(["FORMAT csv", "FORMAT csv, HEADER false", "FORMAT csv /* , HEADER */"]):
+            self.offer(f"bare{number}.csv", "Süd & Co;-500;1.250,5\nNord;20;0,5\n".encode())
+            self.expect_text("The first line has the value -500")
+            statements = self.field("The table's statements")
+            statements.fill(statements.inner_text().replace("FORMAT csv, HEADER", options))
+            self.click("Load")
+            self.expect_text("Loaded 2 rows")
+            rows = self.ask(f"TABLE bare{number} ORDER BY 2")
+            self.assertEqual(rows, [("Süd & Co", -500, 1250.5), ("Nord", 20, 0.5)])
+            self.click("Close")
+
+    def test_amounts_that_became_text_and_a_line_of_totals_are_told_of_as_text(self) -> None:
+        self.offer("told.csv", b"plan,fee,units\na,9.90,1\nb,*/ <img src=nowhere>,2\nc,1,5\nTotal,,8\n")
+        self.expect_text("The column fee is text because of the value “*/ <img src=nowhere>”")
+        self.click("Load")
+        self.expect_text("if it is a total, it doubles every sum")
 
     def test_a_parquet_file_of_pandas_keeps_its_index_and_its_instants(self):
         instant = datetime(2026, 10, 25, 1, 10, tzinfo=UTC)

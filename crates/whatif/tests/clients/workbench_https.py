@@ -1,18 +1,11 @@
 """Signing in to the workbench over HTTPS. The arguments are the node's certificate and its HTTP address."""
 
-import subprocess
 import sys
-from base64 import b64decode, b64encode
-from hashlib import sha256
 
-from browser import opened, tile
+from browser import opened, tile, trusting
 from playwright.sync_api import expect
 
-# The browser trusts this one key, and no other that it does not know.
-key = subprocess.check_output(["openssl", "x509", "-pubkey", "-noout", "-in", sys.argv[1]], text=True)
-digest = b64encode(sha256(b64decode("".join(key.splitlines()[1:-1]))).digest()).decode()
-
-with opened(f"https://{sys.argv[2]}/", [f"--ignore-certificate-errors-spki-list={digest}"]) as page:
+with opened(f"https://{sys.argv[2]}/", [trusting(sys.argv[1])]) as page:
     page.get_by_label("User").fill("ada")
     page.get_by_label("Password").fill("byron")
     page.get_by_role("button", name="Sign in").click()

@@ -12,19 +12,28 @@ use rand::prelude::*;
 use crate::WHATIF;
 use crate::raw::TIMEOUT;
 
-#[test]
-fn the_demo_shows_its_answers_and_keeps_serving() {
-    let mut demo = Command::new(WHATIF).args(["demo", "--calls", "100000"]).stdout(Stdio::piped()).spawn().unwrap();
+/// Runs the demo until it has answered a statement after its tour. Gives what it has shown, and that answer.
+fn demo(flags: &[&str], sql: &str) -> (Vec<String>, Option<String>) {
+    let mut demo = Command::new(WHATIF).arg("demo").args(flags).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
     let shown: Vec<_> = lines.by_ref().take_while(|line| !line.contains("In a browser")).collect();
     let port = shown.last().and_then(|line| line.split_once("-p ")?.1.split(' ').next());
     let connection = Connection::open(&format!("127.0.0.1:{}", port.unwrap_or("")), &Login::default(), TIMEOUT);
-    let if_bills_add_up = "WHERE (SELECT sum(bill) FROM yearly_bills) = (SELECT sum(revenue) FROM revenue)";
-    let count = connection
-        .and_then(|mut connection| connection.execute(&format!("SELECT count(*) FROM calls {if_bills_add_up}")));
+    let answer = connection.and_then(|mut connection| connection.execute(sql));
     kill(Pid::from_raw(demo.id() as i32), Signal::SIGINT).unwrap();
     assert!(demo.wait().unwrap().success(), "{}", shown.join("\n"));
-    assert_eq!(count.unwrap().scalar(), Some("100000"));
+    (shown, answer.unwrap().scalar().map(str::to_owned))
+}
+
+#[test]
+fn the_demo_shows_its_answers_keeps_serving_and_keeps_what_was_added() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = ["--calls", "100000", "--data", folder.path().to_str().unwrap()];
+    let if_bills_add_up = "WHERE (SELECT sum(bill) FROM yearly_bills) = (SELECT sum(revenue) FROM revenue)";
+    let count = format!("SELECT count(*) FROM calls {if_bills_add_up}");
+    let (shown, after_adding) = demo(&flags, &format!("INSERT INTO calls SELECT * FROM calls LIMIT 1; {count}"));
+    assert_eq!(after_adding.as_deref(), Some("100001"));
+    assert_eq!(demo(&flags, &count).1, after_adding);
     assert_eq!(shown.iter().filter(|line| line.contains("digit for digit")).count(), 3);
     assert!(shown.iter().any(|line| line.contains("[\"c.billable\"]")));
 }

@@ -308,7 +308,43 @@ fn an_analyst_signs_in_to_the_workbench_over_https() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn the_workbench_off_loopback_is_encrypted_and_asks_who_is_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/workbench_off_loopback.py");
+    let mut alone = Command::new("unshare");
+    output(
+        alone.args(["--map-root-user", "--net"]).arg(python()).args(["-B", script, crate::WHATIF]).arg(folder.path()),
+    );
+}
+
+#[test]
 fn the_workbench_in_a_browser() {
+    in_a_browser("workbench.py");
+}
+
+#[test]
+fn the_workbench_shows_one_version_of_what_changes_under_it() {
+    in_a_browser("workbench_versions.py");
+}
+
+#[test]
+fn a_request_tells_which_version_of_a_capture_it_has_seen() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let ask = |capture| http.sql(json!({ "sql": "SELECT captured_at FROM whatif.captures", "capture": capture })).1;
+    let before = ask("revenue");
+    assert_eq!(before["captured_at"], before["results"][0]["rows"][0][0]);
+    http.sql(json!({ "sql": "UPDATE plans SET rate = 1; DELETE FROM plans WHERE plan_id = 2" }));
+    let captured = http.sql(json!({ "sql": "SELECT name, rate FROM sources('revenue', 'plans') ORDER BY 1" })).1;
+    assert_eq!(captured["results"][0]["rows"], json!([["Basic", "0.010000"], ["Plus", "0.020000"]]));
+    assert_eq!(ask("revenue")["captured_at"], before["captured_at"]);
+    http.sql(json!({ "sql": "REFRESH CAPTURE revenue" }));
+    assert_ne!(ask("revenue")["captured_at"], before["captured_at"]);
+    assert_eq!(ask("plans").get("captured_at"), None);
+}
+
+fn in_a_browser(script: &str) {
     let mut service = prepared_service();
     // Its sums have more digits than a float.
     let capture = "CREATE CAPTURE usage AS
@@ -317,7 +353,7 @@ fn the_workbench_in_a_browser() {
         FROM calls c JOIN plans p USING (plan_id) GROUP BY 1, 2 ALLOW (UPDATE plans SET rate BY (name); WHY NOT)";
     service.connect(0).unwrap().execute(capture).unwrap();
     let http = Http::enable(&mut service, "127.0.0.1", &[]);
-    output(client(&service, python()).args(["workbench.py", &http.address]));
+    output(client(&service, python()).args([script, &http.address]));
 }
 
 #[test]
