@@ -118,7 +118,7 @@ fn a_first_line_that_is_not_the_tables_gets_the_options_that_read_the_file() {
     for (content, given, wanted) in [
         ("plan;fee, EUR\na;9,90\nb;49,50\n".to_owned(), &*format!("HEADER, {with_comma}"), "DELIMITER ';'"),
         ("a;9,90\nb;49,50\n".into(), with_comma, "DELIMITER ';'"),
-        ("plan, short\tfee\na\t9,90\nb\t49,50\n".into(), &format!("HEADER, {with_comma}"), r"DELIMITER E'\t'"),
+        ("plan, short|fee\na|9,90\nb|49,50\n".into(), &format!("HEADER, {with_comma}"), "DELIMITER '|'"),
         (COMMAS.into(), "", "HEADER"),
         (format!("Prices,\n{COMMAS}"), "", "SKIP 1, HEADER"),
         (format!("Prices\n\n{COMMAS}"), "", "SKIP 2, HEADER"),
