@@ -15,13 +15,14 @@ const BROKEN_LINK = "broken link";
 
 /** A shared link is a capture's name and a draft. It is taken in once, and then leaves the address. */
 function followLink() {
+  let place = { page: BROKEN_LINK };
   try {
     const { capture, draft } = JSON.parse(decodeURIComponent(location.hash.slice(1)));
-    adopt(capture, draft);
-    sessionStorage.setItem("place", JSON.stringify({ capture }));
+    if (typeof capture === "string") place = { capture, lacksItsScenario: !adopt(capture, draft) };
   } catch {
-    sessionStorage.setItem("place", JSON.stringify({ page: BROKEN_LINK }));
+    // It is cut short, and the page says so.
   }
+  sessionStorage.setItem("place", JSON.stringify(place));
   history.replaceState(null, "", location.pathname);
 }
 
@@ -107,6 +108,11 @@ function App() {
       ${hasSignedIn() && html`<button class="link" onClick=${signOut}>Sign out</button>`}
     </nav>
     <${LateOutcomes} />
+    ${
+      capture &&
+      here.lacksItsScenario &&
+      html`<p class="caution" role="alert">This link's scenario cannot be read, so these are not its figures.</p>`
+    }
     ${capture && html`<${Bench} key=${capture.name} listed=${capture} ...${shared} />`}
     ${
       here.capture &&

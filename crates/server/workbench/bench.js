@@ -43,11 +43,15 @@ function redraft(name, draft) {
   sessionStorage.setItem(keyOf(name), JSON.stringify({ ...draft, steps }));
 }
 
-/** Takes a draft from a link. A link could hold any SQL, so typed statements are not run until the analyst says so. */
+/**
+ * Takes a draft from a link, and tells whether it is one. A link could hold any SQL, so typed statements are not run until
+ * the analyst says so.
+ */
 export function adopt(name, draft) {
-  if (typeof name !== "string" || !draft.steps.every(isStep)) throw new Error("It is no draft.");
+  if (!draft?.steps?.every(isStep)) return false;
   const steps = draft.steps.map((step) => ({ ...step, typing: step.typing ?? step.sql, sql: undefined }));
   redraft(name, { ...draft, steps });
+  return true;
 }
 
 export const startFrom = (name, scenario) =>

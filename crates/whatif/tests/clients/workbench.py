@@ -658,7 +658,7 @@ class Files(Workbench):
 
     def test_a_first_line_is_a_row_as_it_is_once_header_is_taken_out(self) -> None:
         for number, options in enumerate(["FORMAT csv", "FORMAT csv, HEADER false", "FORMAT csv /* , HEADER */"]):
-            self.offer(f"bare{number}.csv", "Süd & Co;-500;1.250,5\nNord;20;0,5\n".encode())
+            self.offer(f"bare{number}.csv", "sep=;\nSüd & Co;-500;1.250,5\nNord;20;0,5\n".encode())
             self.expect_text("The first line has the value -500")
             statements = self.field("The table's statements")
             statements.fill(statements.inner_text().replace("FORMAT csv, HEADER", options))

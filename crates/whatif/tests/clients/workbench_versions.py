@@ -144,12 +144,13 @@ class Places(Fees):
             (link("<img src=nowhere>", []), "There is no capture <img src=nowhere>"),
             (link("fees", [])[:-4], "cut short"),
             (link("gone", []), "There is no capture gone"),
-            (link("fees", [{"kind": "lever"}]), "cut short"),
         ]:
             self.page.goto(address)
             self.expect_only(text)
+        self.page.goto(link("fees", [{"kind": "lever"}]))
+        expect(self.page.get_by_role("alert")).to_contain_text("these are not its figures")
         self.click("fees")
-        expect(self.tile("Baseline")).to_have_text("30.00")
+        expect(self.page.get_by_role("alert")).to_have_count(0)
         self.database.execute("DROP CAPTURE fees")
         self.expect_only("There is no capture fees")
 
