@@ -91,7 +91,8 @@ class OffLoopback(TestCase):
     def test_nobody_is_the_administrator_without_the_password(self) -> None:
         for login, host in [(None, None), (None, "localhost"), ("whatif:", None), ("whatif:lovelace", "127.0.0.1")]:
             self.assertEqual(status_of("SELECT 1", login, host), 401)
-        self.assertEqual(status_of("TABLE plans", "ada:lovelace"), 403)
+        for sql in ("TABLE plans", "SELECT * FROM sources('first', 'plans')"):
+            self.assertEqual([status_of(sql, login) for login in ("ada:lovelace", "whatif:first")], [403, 200])
 
     def test_the_administrator_signs_in_uploads_and_signs_out(self) -> None:
         page = self.open()

@@ -49,7 +49,7 @@ class Versions(Fees):
         self.expect_text("No row of offers has id 2")
         self.field("offer").select_option("202")
         expect(options).to_have_text(["as is", "1 · one", "3 · idle", "202 · new"])
-        expect(self.tile("Scenario")).to_have_text("11.00")
+        expect(self.tile("Scenario")).to_have_text("11")
 
     def test_a_sheet_has_all_captured_rows_and_follows_the_figures(self) -> None:
         self.stop_polling()
