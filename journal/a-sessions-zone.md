@@ -35,3 +35,6 @@ To print each conversion with its zone would take types on the syntax tree. So `
 ## The check
 
 `session_zones::random_statements_in_any_zone_are_answered_as_postgresql_does` draws queries, views, captures and changes in eleven zones, with rows on the days when their clocks changed.
+
+Seed 176 differed, and the fault was PostgreSQL's. Its merge join of a `timestamp` with a `timestamptz` takes both to have one order, but on the day when Paris skips an hour, 02:30 is a later instant than 03:15.
+It lost the pairs at 03:15. The test turns that join off.

@@ -75,7 +75,11 @@ impl Database {
     }
 
     pub fn zone(&self, name: &str) -> Option<&Zone> {
-        self.zones.binary_search_by(|zone| folded(&zone.name).cmp(folded(name))).ok().map(|place| &self.zones[place])
+        self.place_of(name).map(|place| &self.zones[place])
+    }
+
+    pub fn place_of(&self, name: &str) -> Option<usize> {
+        self.zones.binary_search_by(|zone| folded(&zone.name).cmp(folded(name))).ok()
     }
 
     pub fn zones(&self) -> &[Zone] {

@@ -2,8 +2,7 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
+use std::sync::Mutex;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,16 +15,22 @@ const NAMES_OF_UTC: [&str; 10] = ["utc", "uct", "gmt", "gmt0", "gmt+0", "gmt-0",
 /// As in PostgreSQL, an offset is less than a week.
 const OFFSET_SECONDS_END: i32 = 168 * 3600;
 
+/// The names that nodes with a later edition have stored, and ours lacks. Their records can be read, and such a zone is refused when it is used.
+static UNKNOWN: Mutex<Vec<String>> = Mutex::new(vec![]);
+
 /// The clocks that a `timestamptz` is read from and shown on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
 pub struct TimeZone(Clocks);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Clocks {
     /// So many seconds ahead of UTC.
     Fixed(i32),
-    Named(&'static Zone),
+    /// By its place in this process's database.
+    Named(u32),
+    /// By its place in [`UNKNOWN`].
+    Unknown(u32),
 }
 
 impl TimeZone {
@@ -36,8 +41,8 @@ impl TimeZone {
         let lower = text.trim().to_ascii_lowercase();
         if NAMES_OF_UTC.contains(&lower.trim_start_matches("etc/")) {
             return Ok(TimeZone::UTC);
-        } else if let Some(zone) = database::ours().zone(&lower) {
-            return Ok(TimeZone(Clocks::Named(zone)));
+        } else if let Some(place) = database::ours().place_of(&lower) {
+            return Ok(TimeZone(Clocks::Named(place as u32)));
         }
         let hours = lower.parse::<f64>().ok().filter(|hours| hours.is_finite());
         let ahead =
@@ -55,14 +60,22 @@ impl TimeZone {
 
     /// Its rules, unless it is a fixed offset.
     pub(super) fn rules(self) -> Option<&'static Zone> {
-        if let Clocks::Named(zone) = self.0 { Some(zone) } else { None }
+        if let Clocks::Named(place) = self.0 { Some(&database::ours().zones()[place as usize]) } else { None }
+    }
+
+    /// The same for computing with them.
+    fn consulted(self) -> Result<&'static Zone> {
+        let zone = self.rules().ok_or_else(|| rules::nodes_disagree(&format!("the time zone {self}")))?;
+        zone.check_is_latest()?;
+        rules::note_consulted(zone);
+        Ok(zone)
     }
 
     /// The microseconds that its clocks are ahead of UTC at an instant.
     pub(crate) fn offset_at(self, instant: i64) -> Result<i64> {
         match self.0 {
             Clocks::Fixed(seconds) => Ok(i64::from(seconds) * SECOND),
-            Clocks::Named(zone) => Ok(consulted(zone)?.offset_at(instant)),
+            _ => Ok(self.consulted()?.offset_at(instant)),
         }
     }
 
@@ -75,15 +88,9 @@ impl TimeZone {
     pub(crate) fn instant_of(self, clock: i64) -> Result<i64> {
         match self.0 {
             Clocks::Fixed(seconds) => calendar::timestamp(i128::from(clock) - i128::from(seconds) * i128::from(SECOND)),
-            Clocks::Named(zone) => consulted(zone)?.instant_of(clock),
+            _ => self.consulted()?.instant_of(clock),
         }
     }
-}
-
-fn consulted(zone: &'static Zone) -> Result<&'static Zone> {
-    zone.check_is_latest()?;
-    rules::note_consulted(zone);
-    Ok(zone)
 }
 
 /// A label, in letters or in angle brackets, and then `[+-]h[:m[:s]]`.
@@ -128,7 +135,8 @@ impl fmt::Display for TimeZone {
                 let micros = i64::from(ahead) * SECOND;
                 write!(f, "<{}>{}", offset_text(micros), offset_text(-micros))
             }
-            Clocks::Named(zone) => f.write_str(&zone.name),
+            Clocks::Named(place) => f.write_str(&database::ours().zones()[place as usize].name),
+            Clocks::Unknown(place) => f.write_str(&UNKNOWN.lock().expect("nothing panics with it")[place as usize]),
         }
     }
 }
@@ -139,39 +147,43 @@ impl From<TimeZone> for String {
     }
 }
 
-/// A node with a later edition may have stored a name that ours lacks. The record can be read, and the zone is refused when it is used.
 impl From<String> for TimeZone {
     fn from(name: String) -> TimeZone {
-        static UNKNOWN: std::sync::Mutex<Vec<&'static Zone>> = std::sync::Mutex::new(vec![]);
         TimeZone::parse(&name).unwrap_or_else(|_| {
             let mut unknown = UNKNOWN.lock().expect("nothing panics with it");
-            let zone = unknown.iter().copied().find(|zone| zone.name == name).unwrap_or_else(|| {
-                let (clocks, is_superseded) = (jiff::tz::TimeZone::UTC, AtomicBool::new(true));
-                let zone = &*Box::leak(Box::new(Zone { name, clocks, fingerprint: OnceLock::new(), is_superseded }));
-                unknown.push(zone);
-                zone
-            });
-            TimeZone(Clocks::Named(zone))
+            let place = unknown.iter().position(|known| *known == name).unwrap_or(unknown.len());
+            if place == unknown.len() {
+                unknown.push(name);
+            }
+            TimeZone(Clocks::Unknown(place as u32))
         })
     }
 }
 
-impl PartialEq for Zone {
-    fn eq(&self, other: &Zone) -> bool {
-        self.name == other.name
-    }
-}
-
-impl Eq for Zone {}
-
-impl Hash for Zone {
+/// By its name, since its place differs between editions.
+impl Hash for TimeZone {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.name.hash(state);
+        match self.0 {
+            Clocks::Fixed(seconds) => seconds.hash(state),
+            _ => self.to_string().hash(state),
+        }
     }
 }
 
-impl fmt::Debug for Zone {
+impl fmt::Debug for TimeZone {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.name)
+        fmt::Display::fmt(self, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_zone_that_this_edition_lacks_is_kept_and_refused() {
+        let zone = TimeZone::from("Europe/Atlantis".to_owned());
+        assert_eq!(String::from(zone), "Europe/Atlantis");
+        assert_eq!(zone.offset_at(0).unwrap_err().code.as_str(), "55000");
     }
 }

@@ -179,6 +179,8 @@ impl Both {
 fn random_statements_in_any_zone_are_answered_as_postgresql_does() -> Result<()> {
     let (service, oracle) = (Service::start(WHATIF, 1)?, Oracle::start()?);
     let mut both = Both { ours: service.connect(0)?, theirs: Connection::to_oracle(&oracle)?, said: vec![] };
+    // Its merge join takes timestamps and their instants to have one order, and so loses rows where the clocks skip an hour.
+    both.theirs.execute("SET enable_mergejoin = off")?;
     for seed in oracle::seeds(0..22) {
         let (zone, days) = ZONES[seed as usize % ZONES.len()];
         let mut draw = Draw { random: Random::new(seed), days };
