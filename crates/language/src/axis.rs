@@ -10,6 +10,7 @@ use exact::{Code, Dates, Error, Numeric, Result, Type, Value, ZoneRules};
 use itertools::Itertools;
 use sqlparser::ast;
 
+use crate::bind::naming::unparenthesized;
 use crate::{Name, Select};
 
 #[derive(Clone, Debug)]
@@ -41,6 +42,8 @@ pub struct Coordinate {
     pub value: Value,
     pub ty: Type,
     pub reading: Reading,
+    /// The settings under which its list was written, if that is in stored SQL and they are not the reader's.
+    pub dates: Option<Dates>,
 }
 
 /// How a statement reads a coordinate.
@@ -73,6 +76,8 @@ pub struct Ticks {
     /// Whether it moves in step with the axis before it, as the columns of one query do.
     pub is_tied: bool,
     values: Spacing,
+    /// As [`Coordinate::dates`].
+    dates: Option<Dates>,
 }
 
 #[derive(Clone, Debug)]
@@ -102,6 +107,7 @@ impl Axis {
             count: values.as_ref().map_or(1, |values| values.len() as u64),
             is_tied: self.query().is_some_and(|(_, place)| place > 0),
             values: values.map_or(Spacing::Pending, listed),
+            dates: None,
         }
     }
 
@@ -120,6 +126,10 @@ impl Axis {
                     count: values.len() as u64,
                     is_tied: false,
                     values: Spacing::Listed(values),
+                    dates: written.iter().find_map(|member| match unparenthesized(member) {
+                        ast::Expr::Value(literal) => crate::stored_literal::dates_of(&literal.value),
+                        _ => None,
+                    }),
                 });
             }
             Extent::Column(..) => return Err(Error::internal("only its query knows an axis's values")),
@@ -144,7 +154,7 @@ impl Axis {
             0 if is_whole => Type::Int8,
             _ => Type::decimal(Some((largest.ilog10() + 1).max(scale.into())), scale),
         };
-        Ok(Ticks { name, ty, count, is_tied: false, values: Spacing::Even { first, step } })
+        Ok(Ticks { name, ty, count, is_tied: false, values: Spacing::Even { first, step }, dates: None })
     }
 }
 
@@ -164,6 +174,7 @@ impl Ticks {
         // Numerics of any precision compute alike, and points of one type can share a plan.
         Coordinate {
             name: self.name.clone(),
+            dates: self.dates,
             value,
             ty: ty.map_or(Type::Text, |ty| if ty.is_numeric() && self.ty.is_numeric() { self.ty } else { ty }),
             reading: match (&self.values, ty) {

@@ -443,12 +443,7 @@ pub(crate) fn shape_of(plan: Plan, binder: &mut Binder, scope: &Scope) -> Result
     let plan = grain::through_captures(plan, scope)?;
     let number = Fresh::after([&plan]).column(ROW_NUMBER.ty);
     let query = Some(Arc::new(plan.extend(number, Expr::null(number.ty))));
-    Ok(ResultShape {
-        order: if is_sorted { in_order(&[]).order } else { vec![] },
-        declared,
-        query,
-        ..ResultShape::default()
-    })
+    Ok(ResultShape { order: if is_sorted { in_order(&[]).order } else { vec![] }, declared, query })
 }
 
 fn no_rows(fields: &[Field]) -> Input {

@@ -159,7 +159,7 @@ fn points_for(item: &str) -> Vec<Vec<Coordinate>> {
     let inputs = BTreeSet::from_iter(words.filter(|word| !word.is_empty()).map(str::to_ascii_lowercase));
     let input = |name: &String, ty| {
         let reading = if ty == Type::Text { Reading::Untyped } else { Reading::Pending };
-        Coordinate { name: name.clone(), value: Value::Null, ty, reading }
+        Coordinate { name: name.clone(), value: Value::Null, ty, reading, dates: None }
     };
     let mut points = vec![Vec::from_iter(inputs.iter().map(|name| input(name, Type::Text)))];
     for ty in [Type::Int4, Type::Numeric, Type::Date] {

@@ -85,7 +85,9 @@ fn point(axes: &[Ticks], mut index: u64) -> Vec<Coordinate> {
 }
 
 fn behind(point: &[Coordinate], Batch { rows, columns }: Batch, types: &[Type], dates: Dates) -> Result<Batch> {
-    let coordinates = point.iter().map(|Coordinate { value, ty, .. }| Vector::constant(value.clone(), *ty, rows));
-    let columns = coordinates.chain(columns).zip(types).map(|(values, ty)| dates.convert_all(&values, *ty));
+    let coordinates =
+        point.iter().map(|it| (Vector::constant(it.value.clone(), it.ty, rows), it.dates.unwrap_or(dates)));
+    let columns = coordinates.chain(columns.into_iter().map(|column| (column, dates))).zip(types);
+    let columns = columns.map(|((values, dates), ty)| dates.convert_all(&values, *ty));
     Ok(Batch { rows, columns: columns.collect::<Result<_>>()? })
 }

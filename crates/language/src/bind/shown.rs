@@ -52,7 +52,7 @@ impl Binder<'_> {
         let mut named = vec![];
         for (Shown { name, ty, .. }, mut column) in shown.iter().zip(sources) {
             if column.ty != *ty {
-                column = self.builder.compute(&mut plan, Expr::from(column).cast(*ty)?);
+                column = self.builder.compute(&mut plan, self.typing.dates.cast(column.into(), *ty)?);
             }
             named.push((name.clone(), column.into()));
         }

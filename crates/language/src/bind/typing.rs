@@ -243,7 +243,7 @@ impl<'a> Typing<'a> {
                     text: input.value.to_text(Type::Text),
                     argument: None,
                     position,
-                    dates: None,
+                    dates: input.dates,
                 }),
                 Reading::Open(parameter) => Expr::Parameter(parameter, input.ty).into(),
             });

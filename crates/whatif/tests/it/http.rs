@@ -74,6 +74,15 @@ fn statements_run_and_numbers_come_back_as_text() {
 }
 
 #[test]
+fn a_request_is_in_the_time_zone_that_it_sets() {
+    let mut service = prepared_service();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let sql = "SET TIME ZONE 'Europe/Paris'; SELECT $1::timestamptz, (TIMESTAMPTZ '2026-01-31 23:30+00')::date";
+    let (_, response) = http.sql(json!({ "sql": sql, "parameters": ["2026-07-01"] }));
+    assert_eq!(response["results"][1]["rows"], json!([["2026-07-01 00:00:00+02", "2026-02-01"]]));
+}
+
+#[test]
 fn the_baseline_is_without_the_scenario_and_of_the_same_snapshot() {
     let mut service = prepared_service();
     let http = Http::enable(&mut service, "127.0.0.1", &[]);

@@ -104,6 +104,7 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
             "1.2.3|2026-01-04|2026-01-04",
         ),
         ("TABLE asked", "0"),
+        ("TABLE swept", "01/04/2026|t"),
         ("TABLE q.n", "0"),
         ("SELECT computed FROM (WHAT IF (DELETE FROM t) COMPARE TABLE counted) c", "2026-01-04"),
         ("ALTER CAPTURE n ALLOW (WHY NOT EXCEPT (day <= '01/04/2026')); TABLE n", "1"),
@@ -118,7 +119,6 @@ fn with_the_day_first_the_types_decide_what_is_a_date() {
         assert_eq!(node.run(sql), rows, "{sql}");
     }
     for sql in [
-        "TABLE swept",
         "SELECT CAST(written || ' ' || interval '8 hours' AS timestamp) FROM old",
         r"SELECT * FROM old WHERE fixed = ANY ('{01\,04\,2026}')",
         "SELECT to_date('01/04/2026' AT TIME ZONE ('UTC') || '', 'YYYY-MM-DD') FROM old",

@@ -304,6 +304,9 @@ fn a_view_and_a_named_scenario_keep_what_their_literals_meant() {
     node.run("CREATE CAPTURE total AS SELECT sum(fee) FROM t ALLOW (ALL)");
     node.run("CREATE VIEW february AS SELECT fee, '2026-02-01' AS label FROM t WHERE at >= '2026-02-01'");
     node.run("CREATE VIEW asked AS SELECT * FROM what_if('total', $$DELETE FROM t WHERE at < '2026-02-01'$$)");
+    node.run(
+        "CREATE VIEW swept AS SELECT sum FROM (SWEEP $d IN ('2026-02-01') SELECT sum(fee) FROM t WHERE at >= $d) q",
+    );
     node.run("CREATE SCENARIO s AS (DELETE FROM t WHERE at < '2026-02-01')");
     assert_eq!(
         node.run(
@@ -317,6 +320,7 @@ fn a_view_and_a_named_scenario_keep_what_their_literals_meant() {
         for sql in [
             "TABLE over",
             "TABLE asked",
+            "TABLE swept",
             "TABLE s.total",
             "REFRESH SCENARIO s; WHAT IF (SCENARIO s) SELECT sum(fee) FROM t",
         ] {
@@ -330,6 +334,29 @@ fn a_view_and_a_named_scenario_keep_what_their_literals_meant() {
     node.run("CREATE CAPTURE p AS TABLE february ALLOW (WHY NOT EXCEPT (at >= '2026-02-01'))");
     assert_eq!(node.run("RESET TIME ZONE; REFRESH CAPTURE p; TABLE p"), "1|2026-02-01");
     assert_eq!(node.run("SELECT bool_or(stale) FROM whatif.captures"), "f");
+}
+
+#[test]
+fn every_node_computes_in_the_zone_also_after_a_restart() -> Result<()> {
+    let mut service = Service::start(WHATIF, 3)?;
+    let query = "SELECT count(*) FROM t WHERE at::date = '2026-02-01'";
+    service.connect(0)?.execute(&format!(
+        "CREATE TABLE t (id integer, at timestamptz) DISTRIBUTED BY (id); SET TIME ZONE 'Asia/Tokyo';
+         INSERT INTO t SELECT i, '2026-02-01 00:30' FROM generate_series(1, 200) i; CREATE CAPTURE c AS {query} ALLOW (ALL)"
+    ))?;
+    service.kill(1)?;
+    service.restart(1)?;
+    crate::cluster::await_health(&service, 1)?;
+    let mut other = crate::governing::connect(&service, 1);
+    for (sql, count) in [
+        (query, "0"),
+        ("WHAT IF (UPDATE t SET at = at - interval '1 hour' WHERE id <= 50) TABLE c", "150"),
+        ("DELETE FROM t WHERE id <= 20; REFRESH CAPTURE c; TABLE c", "180"),
+        (&format!("SET TIME ZONE 9; {query}"), "180"),
+    ] {
+        assert_eq!(other.execute(sql)?.scalar(), Some(count), "{sql}");
+    }
+    Ok(())
 }
 
 #[test]
