@@ -8,8 +8,8 @@ Found by: a tester (a model) of the clients and the operator's tools
 
 **Cause.** An index was known only by the word after `CREATE`.
 
-**Fix.** It is accepted, with the notice that a `UNIQUE` column gets.
+**Fix.** It is a unique key, like a `UNIQUE` column.
 
-**Test.** `notices::a_unique_index_says_that_it_is_not_enforced`.
+**Test.** `golden/constraints_follow_their_tables.slt`.
 
-**Cost.** None. Like that constraint, it is not enforced.
+**Cost.** That of [the constraint](../constraints.md).

@@ -8,7 +8,7 @@ Found by: not recorded
 
 **Cause.** `LIKE` was read as the name of a column.
 
-**Fix.** It gets `0A000`, with a hint (`language/src/parse/table.rs`).
+**Fix.** It copies a table's columns, as in PostgreSQL (`language/src/parse/table.rs`).
 
 **Test.** `crates/whatif/tests/golden/create_table_like.slt`.
 

@@ -15,6 +15,11 @@ pub(crate) struct Constants {
     rows: Vec<Vec<Value>>,
 }
 
+/// True if the key's values are those of one of the rows, and otherwise false or NULL. Scans skip shards and files by it.
+pub fn is_among(key: Vec<Expr>, rows: Vec<Vec<Value>>) -> Expr {
+    Constants::new(key, rows).has_key()
+}
+
 impl Constants {
     /// Of the rows with one key the least is kept, so that asking twice gives the same.
     pub fn new(key: Vec<Expr>, mut rows: Vec<Vec<Value>>) -> Constants {

@@ -26,6 +26,9 @@ impl Code {
     pub const BAD_TEXT: Code = Code(*b"22P02");
     pub const BAD_COPY: Code = Code(*b"22P04");
     pub const NOT_NULL: Code = Code(*b"23502");
+    pub const FOREIGN_KEY: Code = Code(*b"23503");
+    pub const NOT_UNIQUE: Code = Code(*b"23505");
+    pub const CHECK_FAILED: Code = Code(*b"23514");
     pub const IN_TRANSACTION: Code = Code(*b"25001");
     pub const OUTCOME_UNKNOWN: Code = Code(*b"40003");
     pub const NOT_PERMITTED: Code = Code(*b"42501");
@@ -106,11 +109,23 @@ pub struct Error {
     pub hint: Option<String>,
     /// The character of the statement that is at fault, counted from 1.
     pub position: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub violation: Option<Box<Violation>>,
+}
+
+/// What an error tells of the constraint that was broken.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    /// The whole name of the table that has the constraint.
+    pub table: String,
+    pub constraint: String,
+    /// It may quote values, which the message never does.
+    pub detail: Option<String>,
 }
 
 impl Error {
     pub fn new(code: Code, message: impl Into<String>) -> Error {
-        Error { code, message: message.into(), hint: None, position: None }
+        Error { code, message: message.into(), hint: None, position: None, violation: None }
     }
 
     pub fn unsupported(what: impl fmt::Display) -> Error {

@@ -6,7 +6,10 @@ use exact::{Code, Dates, Error, Expr, Result, Type, Value};
 use sqlparser::ast;
 
 use crate::table::repeated_column;
-use crate::{Binder, CreateTable, Declared, Field, Layout, Name, Query, Select, Table, TableColumn, WhatIf, bind};
+use crate::{
+    Binder, CreateTable, Declared, Field, KeyKind, Layout, Name, Query, Select, Table, TableColumn, WhatIf,
+    WrittenConstraint, WrittenRule, bind,
+};
 
 /// `CREATE TABLE name [(column, …)] AS [WHAT IF (…)] SELECT …`
 #[derive(Clone, Debug)]
@@ -23,12 +26,23 @@ pub struct CreateTableAs {
 }
 
 /// `DISTRIBUTED …` and `PARTITION BY …`, as written.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Storage {
     pub layout: Option<Layout>,
     /// Of `DISTRIBUTED BY`.
     pub keys: Vec<Name>,
     pub partition_by: Option<Arc<ast::Expr>>,
+}
+
+/// `LIKE table [INCLUDING …]`, among a new table's columns.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Like {
+    pub table: Name,
+    /// How many written columns come before it.
+    pub(crate) place: usize,
+    pub(crate) has_defaults: bool,
+    pub has_checks: bool,
+    pub has_keys: bool,
 }
 
 /// `ALTER TABLE [IF EXISTS] name alteration, …`
@@ -56,6 +70,8 @@ pub enum Alteration {
     AddColumn {
         column: TableColumn,
         if_not_exists: bool,
+        /// They come with it, or not at all.
+        constraints: Vec<WrittenConstraint>,
     },
     DropColumn {
         column: Name,
@@ -80,8 +96,20 @@ pub enum Alteration {
         to: TableColumn,
         using: Option<Written>,
     },
-    /// A constraint that is accepted and not enforced, as written.
-    Unenforced(String),
+    /// Also `CREATE UNIQUE INDEX`, which alone can have `IF NOT EXISTS`.
+    AddConstraint {
+        constraint: WrittenConstraint,
+        if_not_exists: bool,
+    },
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    RenameConstraint {
+        name: String,
+        to: String,
+    },
 }
 
 /// An expression that is yet to be bound to a table.
@@ -141,6 +169,16 @@ impl Written {
 }
 
 impl AlterTable {
+    /// Its command tag.
+    pub fn tag(&self) -> &'static str {
+        let [Alteration::AddConstraint { constraint, .. }] = &self.alterations[..] else { return "ALTER TABLE" };
+        if matches!(constraint.rule, WrittenRule::Key { kind: KeyKind::Index, .. }) {
+            "CREATE INDEX"
+        } else {
+            "ALTER TABLE"
+        }
+    }
+
     /// Those that it sets.
     pub fn locations(&self) -> impl Iterator<Item = &str> {
         self.alterations
@@ -158,7 +196,37 @@ impl Storage {
             false => Some(Layout::By(table.positions(&self.keys)?[0])),
         };
         let partition_by = self.partition_by.as_ref().map(|key| bind::partition_key(key, &table)).transpose()?;
-        Ok(CreateTable { table, layout, partition_by, if_not_exists, unenforced: vec![] })
+        Ok(CreateTable {
+            table,
+            layout,
+            partition_by,
+            if_not_exists,
+            constraints: vec![],
+            likes: vec![],
+            storage: Storage::default(),
+        })
+    }
+}
+
+impl CreateTable {
+    /// The same statement with the columns of these tables, one for each `LIKE`, written out.
+    pub fn with_columns_of(&self, patterns: &[&Table]) -> Result<CreateTable> {
+        let mut columns = self.table.columns.clone();
+        for (like, pattern) in self.likes.iter().zip(patterns).rev() {
+            let mut copies = pattern.columns.clone();
+            for copy in copies.iter_mut().filter(|_| !like.has_defaults) {
+                copy.set_default(None, Dates::default())?;
+            }
+            columns.splice(like.place..like.place, copies);
+        }
+        let mut table = Table { name: self.table.name.clone(), columns: vec![] };
+        for column in columns {
+            if table.columns.iter().any(|earlier| earlier.name == column.name) {
+                return Err(Error { position: None, ..repeated_column(&Name { text: column.name, position: 1 }) });
+            }
+            table.add_column(column)?;
+        }
+        Ok(CreateTable { constraints: self.constraints.clone(), ..self.storage.of(table, self.if_not_exists)? })
     }
 }
 

@@ -10,6 +10,7 @@ mod axis;
 mod bind;
 mod build;
 mod combination;
+mod constraint;
 mod declaration;
 mod external;
 mod limits;
@@ -27,7 +28,7 @@ mod syntax;
 mod table;
 mod what_if;
 
-pub use alteration::{AlterTable, Alteration, CreateTableAs, Written};
+pub use alteration::{AlterTable, Alteration, CreateTableAs, Like, Written};
 pub use answer::Answer;
 pub use as_stored::{AsStored, CallSite};
 pub use axis::{Axis, Coordinate, Reading, Ticks};
@@ -37,6 +38,7 @@ pub use bind::{
     Argument, Binder, Declared, Mark, Relations, Shown, Traceable, array_member, array_members, column_name_of_type,
     fallback_column_name, own_column_name, refuses_a_misreading,
 };
+pub use constraint::{CheckText, DropIndex, KeyKind, ReferenceOptions, WrittenConstraint, WrittenRule};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use external::{CreateExternalTable, StoredAs};
 pub use mention::{Mention, Qualifier, Rewritten, Role};

@@ -38,6 +38,7 @@ pub enum Command {
         owner: Option<Name>,
     },
     Drop(DropNames),
+    DropIndex(crate::DropIndex),
     /// `CREATE INDEX`, `ANALYZE`, `VACUUM` or `UNLISTEN`, for which there is nothing to do. It has its command tag.
     Needless(&'static str),
     CopyFrom(CopyFrom),
@@ -47,7 +48,11 @@ pub enum Command {
     Change(std::sync::Arc<Step>),
     CreateTableAs(CreateTableAs),
     AlterTable(AlterTable),
-    Truncate(Vec<Name>),
+    Truncate {
+        names: Vec<Name>,
+        /// Whether the tables that refer to them are emptied too.
+        cascade: bool,
+    },
     /// `PURGE TABLE name, …`
     Purge(Vec<Name>),
     /// `BACKUP TO 'path' [VERIFY]`
@@ -278,8 +283,10 @@ pub struct CreateTable {
     /// An expression over one row, as [`Table::column`] has them.
     pub partition_by: Option<Expr>,
     pub if_not_exists: bool,
-    /// The constraints that are accepted and not enforced, as written.
-    pub unenforced: Vec<String>,
+    pub constraints: Vec<crate::WrittenConstraint>,
+    /// With any of these it is not whole: see [`CreateTable::with_columns_of`]. Until then `storage` is as written.
+    pub likes: Vec<crate::Like>,
+    pub(crate) storage: crate::alteration::Storage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -460,7 +467,7 @@ impl Statement {
             | Command::CreateTableAs(CreateTableAs { select, .. }) => select.relations(),
             Command::Change(step) => step.relations().into_iter().chain([step.target.text.clone()]).collect(),
             Command::CreateCapture(create) => create.relations(),
-            Command::Truncate(names) | Command::Purge(names) | Command::RefreshCapture(names) => {
+            Command::Truncate { names, .. } | Command::Purge(names) | Command::RefreshCapture(names) => {
                 names.iter().map(|name| name.text.clone()).collect()
             }
             Command::CopyFrom(CopyFrom { table: name, .. })

@@ -54,6 +54,10 @@ impl Committing for Commit<'_> {
         self.call.check_rights_again().await
     }
 
+    async fn check_constraints(&self, tables: &[tables::Merged]) -> Result<()> {
+        constraints::check_merged(self.call, tables).await
+    }
+
     async fn cut(&self, write: WriteId, table: &Entry, Tail { file, skipped_rows }: Tail) -> Result<NewFiles> {
         let dataflow = &self.call.dataflow;
         let content = FileContent::read(dataflow, &file).await?;

@@ -10,11 +10,14 @@ use std::sync::Arc;
 use exact::{Error, Result, Value};
 use parking_lot::Mutex;
 use statement::Call;
+use tables::Entry;
 
 use crate::loader::Loader;
 use crate::statements::write_rows;
 
 const GATHERED_BYTES_MAX: usize = 1 << 20;
+/// Of a table with constraints, since each further row is compared with them all.
+const CONSTRAINED_ROWS_MAX: usize = 256;
 
 /// One transaction's. Its clones are the same rows.
 #[derive(Clone, Default)]
@@ -29,18 +32,25 @@ struct Waiting {
 
 impl Gathered {
     /// Takes whole rows of a table.
-    pub(crate) async fn add(&self, call: &Call, loader: &Loader, table: &str, rows: Vec<Vec<Value>>) -> Result<()> {
+    pub(crate) async fn add(&self, call: &Call, loader: &Loader, table: &Entry, rows: Vec<Vec<Value>>) -> Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
         let is_due = {
             let mut waiting = self.0.lock();
-            let is_first = !waiting.rows.contains_key(table);
+            let is_first = !waiting.rows.contains_key(&table.table.name);
             waiting.bytes += rows.iter().flatten().map(size_bytes).sum::<usize>();
-            waiting.rows.entry(table.to_owned()).or_default().extend(rows);
-            is_first || waiting.bytes > GATHERED_BYTES_MAX
+            let own = waiting.rows.entry(table.table.name.clone()).or_default();
+            own.extend(rows);
+            let is_costly = table.constraints().is_some_and(|it| it.enforced().next().is_some());
+            is_first || (is_costly && own.len() > CONSTRAINED_ROWS_MAX) || waiting.bytes > GATHERED_BYTES_MAX
         };
         if is_due { self.write(call, loader).await } else { Ok(()) }
+    }
+
+    /// Those that wait for this table.
+    pub(crate) fn waiting(&self, table: &str) -> Vec<Vec<Value>> {
+        self.0.lock().rows.get(table).cloned().unwrap_or_default()
     }
 
     /// Whether a run is under way.

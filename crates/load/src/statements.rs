@@ -1,5 +1,6 @@
 //! `INSERT` and `COPY … FROM`.
 
+use constraints::Touch;
 use dataflow::{Priority, batch_of};
 use exact::{Error, Result, Value};
 use futures::{StreamExt, stream};
@@ -29,8 +30,10 @@ pub async fn insert(call: &Call, loader: &Loader, scope: &Scope, insert: &Insert
     let found = scope.get(Kind::Table, &insert.table)?;
     let rows = call.binder(scope).insert(insert)?;
     let count = rows.len() as u64;
+    let waiting = |table: &str| loader.gathered.as_ref().map(|gathered| gathered.waiting(table)).unwrap_or_default();
+    constraints::check_insert(call, &found.entry, &rows, &waiting).await?;
     match &loader.gathered {
-        Some(gathered) => gathered.add(call, loader, &found.entry.table.name, rows).await?,
+        Some(gathered) => gathered.add(call, loader, &found.entry, rows).await?,
         None => write_rows(call, loader, &found.entry, &rows).await?,
     }
     Ok(count)
@@ -63,7 +66,7 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
         fills_missing: options.fills_missing,
         keeps_values: copy.infers(),
     };
-    if call.is_autocommit {
+    if call.is_autocommit && found.entry.constraints().is_none_or(|it| it.parents().next().is_none()) {
         call.transaction.narrow_to(&[&copy.table.text]);
     }
     let permit = loader.loads.statements.permit().await?;
@@ -81,5 +84,6 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
     };
     let (loaded, table) = shared::stage(call, loader, load, path, copy, &found.entry).await?;
     loaded.remarks.tell(call);
-    Ok(Copying::Done(append(call, &table, loaded.files)))
+    let rows = append(call, &table, loaded.files);
+    constraints::check_written(call, &found.entry, Touch::Inserts).await.map(|()| Copying::Done(rows))
 }

@@ -101,6 +101,7 @@ impl CopyIn {
             };
             remarks.take().tell(&call);
             let rows = append(&call, &table, loaded);
+            constraints::check_written(&call, &table, constraints::Touch::Inserts).await?;
             if call.is_autocommit {
                 commit(&call, &loader).await?;
             }

@@ -20,6 +20,7 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             let superseded = identities.superseded(&tables);
             let origin = Origin {
                 dates: Default::default(),
+                constraints: Default::default(),
                 refreshed: None,
                 doubt: None,
                 definition,
@@ -86,6 +87,7 @@ fn capture(old: v1::Encoded) -> Result<capture::Capture> {
 
 fn version(old: v1::Version, columns: Vec<Id>) -> Version {
     Version {
+        constraints: None,
         columns,
         number: old.number,
         rewritten_in: old.rewritten_in,

@@ -11,7 +11,12 @@ CREATE TABLE given.members (member oid, role oid, has_admin_option bool);
 CREATE TABLE given.schemas (id oid, name name, owner oid, comment text, acl aclitem[], is_permitted bool);
 CREATE TABLE given.relations (
   id oid, namespace oid, schema_name name, name name, kind "char", owner oid, width int2, tuples int8, bytes int8,
-  is_visible bool, comment text, definition text, acl aclitem[]);
+  is_visible bool, comment text, definition text, acl aclitem[], checks int2, has_index bool, has_foreign_key bool);
+-- The kind 'i' is that of a unique index, which to PostgreSQL is no constraint.
+CREATE TABLE given.constraints (
+  id oid, relation oid, name name, columns int2[], is_enforced bool, quoted_columns text[], kind "char", definition text,
+  index_id oid, are_nulls_distinct bool, index_definition text, pretty_index_definition text, condition text,
+  parent oid, parent_columns int2[], is_full bool, restricts_update bool, restricts_delete bool);
 CREATE TABLE given.columns (
   relation oid, number int2, name name, type oid, modifier int4, is_not_null bool, default_value text, comment text);
 CREATE TABLE given.grants (relation oid, grantor name, grantee name, privilege text, is_grantable bool);
@@ -32,7 +37,8 @@ SELECT id AS oid, name AS nspname, owner AS nspowner, acl AS nspacl FROM given.s
 -- No relation has pages, or DuckDB would read it by ranges of them.
 CREATE VIEW pg_catalog.pg_class AS
 SELECT id AS oid, name AS relname, namespace AS relnamespace, owner AS relowner, kind AS relkind, width AS relnatts,
-       tuples AS reltuples, acl AS relacl, 0 AS relpages, 0 AS relallvisible, 0 AS relchecks, true AS relispopulated,
+       tuples AS reltuples, acl AS relacl, 0 AS relpages, 0 AS relallvisible, checks AS relchecks, true AS relispopulated,
+       has_index AS relhasindex, has_foreign_key AS relhastriggers, CASE kind WHEN 'i' THEN 403 ELSE 0 END AS relam,
        'd' AS relreplident, CASE schema_name WHEN 'pg_temp' THEN 't' ELSE 'p' END AS relpersistence
 FROM given.relations;
 
@@ -46,6 +52,27 @@ FROM given.columns c JOIN given.types t ON t.id = type;
 CREATE VIEW pg_catalog.pg_attrdef AS
 SELECT row_number() OVER () AS oid, relation AS adrelid, number AS adnum, default_value AS adbin
 FROM given.columns WHERE default_value IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_constraint AS
+SELECT c.id AS oid, c.name AS conname, namespace AS connamespace, c.kind AS contype, is_enforced AS convalidated,
+       relation AS conrelid, coalesce(index_id, 0) AS conindid, coalesce(parent, 0) AS confrelid,
+       CASE restricts_update WHEN true THEN 'r' WHEN false THEN 'a' ELSE ' ' END AS confupdtype,
+       CASE restricts_delete WHEN true THEN 'r' WHEN false THEN 'a' ELSE ' ' END AS confdeltype,
+       CASE is_full WHEN true THEN 'f' WHEN false THEN 's' ELSE ' ' END AS confmatchtype,
+       true AS conislocal, 0 AS coninhcount, c.kind <> 'c' AS connoinherit, columns AS conkey, parent_columns AS confkey,
+       condition AS conbin
+FROM given.constraints c JOIN given.relations r ON r.id = relation WHERE c.kind <> 'i';
+
+CREATE VIEW pg_catalog.pg_index AS
+SELECT index_id AS indexrelid, relation AS indrelid, cardinality(columns) AS indnatts, cardinality(columns) AS indnkeyatts,
+       true AS indisunique, NOT are_nulls_distinct AS indnullsnotdistinct, kind = 'p' AS indisprimary, true AS indimmediate,
+       true AS indisvalid, true AS indisready, true AS indislive, columns AS indkey,
+       ARRAY(SELECT 0 FROM unnest(columns)) AS indoption, ARRAY(SELECT 0 FROM unnest(columns)) AS indclass,
+       ARRAY(SELECT 0 FROM unnest(columns)) AS indcollation
+FROM given.constraints WHERE index_definition IS NOT NULL;
+CREATE VIEW pg_catalog.pg_indexes AS
+SELECT schema_name AS schemaname, r.name AS tablename, c.name AS indexname, index_definition AS indexdef
+FROM given.constraints c JOIN given.relations r ON r.id = relation WHERE index_definition IS NOT NULL;
 
 CREATE VIEW pg_catalog.pg_description AS
 SELECT id AS objoid, 1259 AS classoid, 0 AS objsubid, comment AS description FROM given.relations WHERE comment IS NOT NULL
@@ -96,7 +123,9 @@ SELECT * FROM given.settings;
 CREATE VIEW pg_catalog.pg_timezone_names AS SELECT 'UTC' AS name, 'UTC' AS abbrev, '0'::interval AS utc_offset;
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT schema_name AS schemaname, name AS tablename, pg_get_userbyid(owner) AS tableowner FROM given.relations WHERE kind = 'r';
+SELECT schema_name AS schemaname, name AS tablename, pg_get_userbyid(owner) AS tableowner, has_index AS hasindexes,
+       has_foreign_key AS hastriggers
+FROM given.relations WHERE kind = 'r';
 CREATE VIEW pg_catalog.pg_views AS
 SELECT schema_name AS schemaname, name AS viewname, pg_get_userbyid(owner) AS viewowner, definition
 FROM given.relations WHERE kind = 'v';
@@ -129,7 +158,7 @@ CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
        CASE WHEN schema_name = 'pg_temp' THEN 'LOCAL TEMPORARY' WHEN kind = 'v' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type,
        CASE kind WHEN 'v' THEN 'NO' ELSE 'YES' END AS is_insertable_into, 'NO' AS is_typed
-FROM given.relations;
+FROM given.relations WHERE kind <> 'i';
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name, definition AS view_definition,
@@ -152,6 +181,49 @@ SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name 
        'NO' AS is_self_referencing, 'NO' AS is_identity, 'NO' AS identity_cycle, 'NEVER' AS is_generated,
        CASE r.kind WHEN 'v' THEN 'NO' ELSE 'YES' END AS is_updatable
 FROM given.relations r JOIN given.columns c ON relation = r.id JOIN given.types t ON t.id = type;
+
+CREATE VIEW information_schema.table_constraints AS
+SELECT current_database() AS constraint_catalog, schema_name AS constraint_schema, c.name AS constraint_name,
+       current_database() AS table_catalog, schema_name AS table_schema, r.name AS table_name,
+       CASE c.kind WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END AS constraint_type,
+       'NO' AS is_deferrable, 'NO' AS initially_deferred, CASE WHEN is_enforced THEN 'YES' ELSE 'NO' END AS enforced,
+       CASE WHEN c.kind <> 'u' THEN NULL WHEN are_nulls_distinct THEN 'YES' ELSE 'NO' END AS nulls_distinct
+FROM given.constraints c JOIN given.relations r ON r.id = relation WHERE c.kind <> 'i';
+CREATE VIEW information_schema.check_constraints AS
+SELECT current_database() AS constraint_catalog, schema_name AS constraint_schema, c.name AS constraint_name,
+       '(' || condition || ')' AS check_clause
+FROM given.constraints c JOIN given.relations r ON r.id = relation WHERE c.kind = 'c';
+CREATE VIEW information_schema.key_column_usage AS
+SELECT current_database() AS constraint_catalog, schema_name AS constraint_schema, c.name AS constraint_name,
+       current_database() AS table_catalog, schema_name AS table_schema, r.name AS table_name, a.name AS column_name,
+       place AS ordinal_position,
+       (SELECT array_position(k.columns, c.parent_columns[place]) FROM given.constraints k
+        WHERE k.index_id = c.index_id AND k.kind <> 'f') AS position_in_unique_constraint
+FROM given.constraints c JOIN given.relations r ON r.id = c.relation CROSS JOIN generate_subscripts(c.columns, 1) AS place
+     JOIN given.columns a ON a.relation = c.relation AND a.number = c.columns[place]
+WHERE c.kind IN ('p', 'u', 'f');
+CREATE VIEW information_schema.referential_constraints AS
+SELECT current_database() AS constraint_catalog, r.schema_name AS constraint_schema, c.name AS constraint_name,
+       CASE WHEN k.name IS NOT NULL THEN current_database() END AS unique_constraint_catalog,
+       p.schema_name AS unique_constraint_schema, k.name AS unique_constraint_name,
+       CASE WHEN c.is_full THEN 'FULL' ELSE 'NONE' END AS match_option,
+       CASE WHEN c.restricts_update THEN 'RESTRICT' ELSE 'NO ACTION' END AS update_rule,
+       CASE WHEN c.restricts_delete THEN 'RESTRICT' ELSE 'NO ACTION' END AS delete_rule
+FROM given.constraints c JOIN given.relations r ON r.id = c.relation
+     LEFT JOIN given.constraints k ON k.index_id = c.index_id AND k.kind IN ('p', 'u') LEFT JOIN given.relations p ON p.id = k.relation
+WHERE c.kind = 'f';
+-- These two have a foreign key's parent.
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT current_database() AS table_catalog, t.schema_name AS table_schema, t.name AS table_name, a.name AS column_name,
+       current_database() AS constraint_catalog, r.schema_name AS constraint_schema, c.name AS constraint_name
+FROM given.constraints c JOIN given.relations r ON r.id = c.relation JOIN given.relations t ON t.id = coalesce(parent, c.relation)
+     JOIN given.columns a ON a.relation = t.id AND a.number = ANY (coalesce(parent_columns, c.columns))
+WHERE c.kind <> 'i';
+CREATE VIEW information_schema.constraint_table_usage AS
+SELECT current_database() AS table_catalog, t.schema_name AS table_schema, t.name AS table_name,
+       current_database() AS constraint_catalog, r.schema_name AS constraint_schema, c.name AS constraint_name
+FROM given.constraints c JOIN given.relations r ON r.id = c.relation JOIN given.relations t ON t.id = coalesce(parent, c.relation)
+WHERE c.kind IN ('p', 'u', 'f');
 
 CREATE VIEW information_schema.table_privileges AS
 SELECT grantor, grantee, current_database() AS table_catalog, schema_name AS table_schema,
@@ -252,8 +324,13 @@ CREATE FUNCTION col_description(wanted oid, number int4) RETURNS text RETURN (
   SELECT description FROM pg_description WHERE objoid = wanted AND objsubid = number);
 CREATE FUNCTION shobj_description(wanted oid, catalog_name name) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_get_serial_sequence(relation text, column_name text) RETURNS text RETURN NULL;
-CREATE FUNCTION pg_get_indexdef(wanted oid, number int4, is_pretty bool) RETURNS text RETURN NULL;
-CREATE FUNCTION pg_get_constraintdef(wanted oid, is_pretty bool) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_indexdef(wanted oid, number int4, is_pretty bool) RETURNS text RETURN (
+  SELECT CASE WHEN number > 0 THEN coalesce(quoted_columns[number], '') WHEN is_pretty THEN pretty_index_definition ELSE index_definition END
+  FROM given.constraints WHERE index_id = wanted AND kind <> 'f');
+CREATE FUNCTION pg_get_constraintdef(wanted oid, is_pretty bool) RETURNS text RETURN (
+  SELECT CASE WHEN kind <> 'c' OR is_pretty THEN definition
+    ELSE 'CHECK (' || condition || CASE WHEN is_enforced THEN ')' ELSE ') NOT ENFORCED' END END
+  FROM given.constraints WHERE id = wanted);
 CREATE FUNCTION pg_get_partkeydef(wanted oid) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_relation_is_publishable(wanted regclass) RETURNS bool RETURN false;
 CREATE FUNCTION pg_tablespace_location(wanted oid) RETURNS text RETURN '';

@@ -116,6 +116,11 @@ impl PgType {
         matches!(self.name(), "text" | "varchar" | "name" | "char")
     }
 
+    /// Whether it is an array that counts from 0, and is written with spaces and without braces.
+    pub fn is_vector(self) -> bool {
+        matches!(self.name(), "int2vector" | "oidvector")
+    }
+
     /// The type of its members, if it is an array's.
     pub fn member(self) -> Option<PgType> {
         PgType::with_oid(self.0.member).filter(|_| self.0.fields[5] == "A")
@@ -164,6 +169,9 @@ impl PgType {
     pub fn members_of(self, array: &Value) -> Result<Vec<Value>> {
         let Value::Text(text) = array else { return Ok(vec![]) };
         let ty = self.member().map_or(Type::Text, PgType::held_as);
+        if self.is_vector() {
+            return text.split_whitespace().map(|member| Value::parse(member, ty)).collect();
+        }
         let malformed = || Error::new(Code::BAD_TEXT, format!("malformed array literal: \"{text}\""));
         let members = language::array_members(text).ok_or_else(malformed)?.into_iter();
         members.map(|member| member.map_or(Ok(Value::Null), |member| Value::parse(&member, ty))).collect()

@@ -4,23 +4,24 @@
 //! once for all of them, and every `USING` reads the row as it was before the statement.
 
 use algebra::Distribution;
-use exact::{Code, Column, Dates, Error, Expr, Function, Result};
+use exact::{Code, Column, Dates, Error, Expr, Result};
 use language::{
-    AlterTable, Alteration, AsStored, DropNames, Name, Statement, Table, TableColumn, Written, quote_with_schema,
+    AlterTable, Alteration, AsStored, DropNames, Name, Statement, Table, TableColumn, Written, WrittenConstraint,
+    quote_with_schema,
 };
 use load::Loader;
 use statement::Call;
 use tables::{Entry, Kind, unknown};
 
-use crate::definition;
 use crate::dispatch::describe;
 use crate::names::Resolver;
 use crate::outcome::Outcome;
+use crate::{constraints, definition};
 
 /// In the order in which they are made.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Pass {
-    /// Of columns, defaults and `NOT NULL`.
+    /// Of columns, constraints, defaults and `NOT NULL`.
     Drop,
     Retype,
     Add,
@@ -31,7 +32,7 @@ enum Pass {
 impl Pass {
     fn of(alteration: &Alteration, table: &Table) -> Pass {
         match alteration {
-            Alteration::DropColumn { .. } => Pass::Drop,
+            Alteration::DropColumn { .. } | Alteration::DropConstraint { .. } => Pass::Drop,
             Alteration::SetDefault { column, default: None } | Alteration::SetNotNull { column, not_null: false }
                 if table.position(column).is_ok() =>
             {
@@ -57,14 +58,14 @@ pub(crate) async fn alter(call: &Call, loader: &Loader, resolver: Resolver<'_>, 
             call.transaction.put(entry, vec![]);
         }
     }
-    Ok(Outcome::Done("ALTER TABLE".into()))
+    Ok(Outcome::Done(alter.tag().into()))
 }
 
 async fn apply_together(
     call: &Call,
     loader: &Loader,
     resolver: Resolver<'_>,
-    old: Entry,
+    mut old: Entry,
     alterations: &[Alteration],
 ) -> Result<Entry> {
     if old.kind() != Kind::View || !matches!(alterations, [Alteration::Rename { .. }]) {
@@ -81,15 +82,43 @@ async fn apply_together(
     let mut ordered: Vec<_> = alterations.iter().map(|it| (Pass::of(it, &old.table), it)).collect();
     ordered.sort_by_key(|(pass, _)| *pass);
     let (reshaping, rest) = ordered.split_at(ordered.partition_point(|(pass, _)| *pass < Pass::Rest));
+    for (_, alteration) in reshaping {
+        old = drop_constraints(call, old, alteration).await?;
+    }
     let mut shape = Shape::of(&old);
     for (_, alteration) in reshaping {
         shape.apply(call, alteration)?;
     }
+    let mut added = std::mem::take(&mut shape.constraints);
     let mut entry = shape.into_entry(call, loader, resolver).await?;
     for (_, alteration) in rest {
-        entry = apply(call, entry, alteration).await?;
+        match alteration {
+            Alteration::AddConstraint { constraint, if_not_exists: false } => added.push(constraint.clone()),
+            // It comes last, and the others name the column as it was.
+            Alteration::RenameColumn { .. } => {
+                entry = constraints::add_all(call, entry, std::mem::take(&mut added), false).await?;
+                entry = apply(call, entry, alteration).await?;
+            }
+            _ => entry = apply(call, entry, alteration).await?,
+        }
     }
-    Ok(entry)
+    constraints::add_all(call, entry, added, false).await
+}
+
+/// Drops those that a part of the first pass takes along. Fails if it would undo one that stays.
+async fn drop_constraints(call: &Call, entry: Entry, alteration: &Alteration) -> Result<Entry> {
+    match alteration {
+        Alteration::DropConstraint { name, if_exists, cascade } => {
+            constraints::drop_named(call, entry, name, *if_exists, *cascade).await
+        }
+        Alteration::DropColumn { column, cascade, .. } => {
+            constraints::drop_with_column(call, entry, column, *cascade).await
+        }
+        Alteration::SetNotNull { column, .. } => {
+            constraints::check_is_in_no_primary_key(&entry, column).map(|()| entry)
+        }
+        _ => Ok(entry),
+    }
 }
 
 /// The columns that a table is to have, and how each row follows from the old one.
@@ -104,12 +133,15 @@ struct Shape<'a> {
     retyped: Vec<usize>,
     /// And of those that take their views along.
     cascading: Vec<usize>,
+    /// Those of the new columns.
+    constraints: Vec<WrittenConstraint>,
 }
 
 impl Shape<'_> {
     fn of(old: &Entry) -> Shape<'_> {
         let values = (0..old.table.columns.len()).map(|position| old.table.column(position).into()).collect();
-        Shape { old, table: old.table.clone(), values, dropped: vec![], retyped: vec![], cascading: vec![] }
+        let table = old.table.clone();
+        Shape { old, table, values, dropped: vec![], retyped: vec![], cascading: vec![], constraints: vec![] }
     }
 
     fn apply(&mut self, call: &Call, alteration: &Alteration) -> Result<()> {
@@ -129,14 +161,16 @@ impl Shape<'_> {
                 self.cascading.extend(self.dropped.last().filter(|_| *cascade));
             }
             Alteration::SetType { column, to, using } => self.retype(column, to, using.as_ref(), call.dates)?,
-            Alteration::AddColumn { column, if_not_exists } if has(&self.table, &column.name) => {
+            Alteration::AddColumn { column, if_not_exists, .. } if has(&self.table, &column.name) => {
                 let error = existing_column(&column.name, &self.table);
                 if !if_not_exists {
                     return Err(error);
                 }
                 call.notice(format!("{}, skipping", error.message));
             }
-            Alteration::AddColumn { column, .. } => {
+            Alteration::DropConstraint { .. } => {}
+            Alteration::AddColumn { column, constraints, .. } => {
+                self.constraints.extend_from_slice(constraints);
                 if column.not_null && column.default.is_null() && self.old.relations[0].statistics.rows > 0 {
                     return Err(has_nulls(&column.name, &self.table));
                 }
@@ -170,7 +204,7 @@ impl Shape<'_> {
 
     /// Rewrites the table if it has to.
     async fn into_entry(self, call: &Call, loader: &Loader, resolver: Resolver<'_>) -> Result<Entry> {
-        let Shape { old, table, values, dropped, retyped, cascading } = self;
+        let Shape { old, table, values, dropped, retyped, cascading, .. } = self;
         if dropped.is_empty() && retyped.is_empty() {
             return Ok(if table == old.table { old.clone() } else { old.altered(table) });
         }
@@ -202,7 +236,9 @@ impl Shape<'_> {
         if !cascading.is_empty() {
             Box::pin(drop_broken_views(call, resolver, &new)).await?;
         }
-        load::refill(call, loader, old, &new, values).await
+        let filled = load::refill(call, loader, old, &new, values).await?;
+        let retyped = Vec::from_iter(retyped.iter().filter_map(|position| Some(old.column_ids().nth(*position)?.1)));
+        Box::pin(constraints::refit(call, old, filled, &retyped)).await
     }
 }
 
@@ -258,28 +294,31 @@ fn check_is_no_partition_key(entry: &Entry, position: usize) -> Result<()> {
 }
 
 /// One alteration of the last pass.
-async fn apply(call: &Call, entry: Entry, alteration: &Alteration) -> Result<Entry> {
+async fn apply(call: &Call, mut entry: Entry, alteration: &Alteration) -> Result<Entry> {
     let mut table = entry.table.clone();
     match alteration {
         Alteration::Rename { to, .. } => return definition::rename(call, entry, to).await,
-        Alteration::Unenforced(constraint) => {
-            definition::notice_unenforced(call, constraint);
-            return Ok(entry);
+        Alteration::AddConstraint { constraint, .. } => {
+            return constraints::add_if_absent(call, entry, constraint).await;
         }
+        Alteration::RenameConstraint { name, to } => return constraints::rename(call, entry, name, to).await,
         Alteration::RenameColumn { to, .. } if has(&table, &to.text) => return Err(existing_column(&to.text, &table)),
-        Alteration::RenameColumn { column, to } => column_mut(&mut table, column)?.name.clone_from(&to.text),
+        Alteration::RenameColumn { column, to } => {
+            column_mut(&mut table, column)?.name.clone_from(&to.text);
+            entry = constraints::rename_column(entry, &column.text, &to.text)?;
+        }
         Alteration::SetDefault { column, default } => {
             column_mut(&mut table, column)?.set_default(default.as_ref(), call.dates)?
         }
-        Alteration::SetNotNull { column, not_null } => {
-            let is_null = Expr::call(Function::IsNull, vec![table.column(table.position(column)?).into()])?;
-            if *not_null && load::has_row(call, &entry, &is_null).await? {
-                return Err(has_nulls(&column.text, &table));
-            }
-            column_mut(&mut table, column)?.not_null = *not_null;
+        Alteration::SetNotNull { column, not_null: true } => {
+            return constraints::forbid_nulls(call, entry, table.position(column)?).await;
         }
+        Alteration::SetNotNull { column, .. } => column_mut(&mut table, column)?.not_null = false,
         Alteration::RefreshColumns | Alteration::SetLocation(_) => unreachable!("it is for external tables"),
-        Alteration::AddColumn { .. } | Alteration::DropColumn { .. } | Alteration::SetType { .. } => {
+        Alteration::AddColumn { .. }
+        | Alteration::DropColumn { .. }
+        | Alteration::SetType { .. }
+        | Alteration::DropConstraint { .. } => {
             unreachable!("it belongs to an earlier pass")
         }
     }
@@ -299,6 +338,6 @@ fn existing_column(name: &str, table: &Table) -> Error {
     Error::new(Code::DUPLICATE_COLUMN, format!("column \"{name}\" of relation \"{}\" already exists", table.name))
 }
 
-fn has_nulls(name: &str, table: &Table) -> Error {
+pub(crate) fn has_nulls(name: &str, table: &Table) -> Error {
     Error::new(Code::NOT_NULL, format!("column \"{name}\" of relation \"{}\" contains null values", table.name))
 }

@@ -4,6 +4,7 @@
 
 use algebra::Plan;
 use capture::ask;
+use constraints::{Touch, check_edit, check_written};
 use dataflow::Batches;
 use edits::Divisible;
 use exact::{Code, Column, Expr, Result, Value};
@@ -29,24 +30,32 @@ pub(crate) async fn change(
     let tables = Tables { call, scope, what_if, being_changed: (!step.is_insert()).then_some(&step.target.text) };
     if step.is_merge() {
         let bound = call.bind(scope, |mut binder| binder.merge(step, &table.table))?;
-        return Ok(Outcome::Done(format!("MERGE {}", Box::pin(merge(loader, &tables, &table.table, bound)).await?)));
+        let rows = Box::pin(merge(loader, &tables, &table.table, bound)).await?;
+        check_written(call, table, Touch::Anything).await?;
+        return Ok(Outcome::Done(format!("MERGE {rows}")));
     }
     let bound = call.bind(scope, |mut binder| binder.change(step, &table.table))?;
     let edit = match bound {
         BoundChange::Plain(change) => change.edit,
         BoundChange::Joined(joined) if joined.effect == Effect::Insert => {
             let rows = tables.insert(loader, table, joined.rows).await?;
+            check_written(call, table, Touch::Inserts).await?;
             return Ok(Outcome::Done(format!("INSERT 0 {rows}")));
         }
         BoundChange::Joined(joined) => match edits::inline(joined.clone(), &tables).await {
             Err(error) if error.code == Code::OUT_OF_MEMORY => {
                 let (_, rows) = tables.change_in_lots(loader, &table.table, Divisible::of_change(&joined)).await?;
+                check_written(call, table, Touch::Anything).await?;
                 return Ok(changed(joined.effect == Effect::Delete, rows));
             }
             change => change?.edit,
         },
     };
-    Ok(changed(matches!(edit, Edit::Delete { .. }), load::edit(call, loader, table, &edit).await?))
+    let rows = load::edit(call, loader, table, &edit).await?;
+    if rows > 0 {
+        check_edit(call, table, &edit).await?;
+    }
+    Ok(changed(matches!(edit, Edit::Delete { .. }), rows))
 }
 
 fn changed(are_deleted: bool, rows: u64) -> Outcome {

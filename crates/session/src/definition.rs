@@ -2,26 +2,44 @@
 
 use algebra::Distribution;
 use exact::{Code, Error, Result};
-use language::{CreateTable, CreateView, Field, Layout, Name, Table, TableColumn, is_temporary};
+use language::{CreateTable, CreateView, Field, Layout, Like, Name, Privilege, Table, TableColumn, is_temporary};
 use statement::{Call, Scope};
-use tables::{Annotations, Body, Calls, Entry, Kind, View};
+use tables::{Annotations, Body, Calls, Entry, Kind, View, unknown};
 
-use crate::listed_types;
 use crate::names::Resolver;
 use crate::outcome::Outcome;
+use crate::{constraints, listed_types};
 
 /// Gives the new table, unless `IF NOT EXISTS` found its name taken.
 pub(crate) async fn create_table(call: &Call, create: &CreateTable) -> Result<Option<Entry>> {
+    let whole =
+        if create.likes.is_empty() { None } else { Some(Box::pin(with_likes_written_out(call, create)).await?) };
+    let create = whole.as_ref().unwrap_or(create);
     let table = &create.table;
     let Some(annotations) = claim_name(call, Kind::Table, &table.name, create.if_not_exists).await? else {
         return Ok(None);
     };
     let distribution = distribution(table, create.layout)?;
     let entry = Entry::new_table(call.user.reference(), table.clone(), distribution, create.partition_by.clone());
-    let entry = Entry { annotations, ..entry };
+    let entry = constraints::add_all(call, Entry { annotations, ..entry }, create.constraints.clone(), true).await?;
     call.transaction.put(entry.clone(), vec![]);
-    create.unenforced.iter().for_each(|constraint| notice_unenforced(call, constraint));
     Ok(Some(entry))
+}
+
+async fn with_likes_written_out(call: &Call, create: &CreateTable) -> Result<CreateTable> {
+    let mut patterns = vec![];
+    for Like { table, .. } in &create.likes {
+        let pattern = call.transaction.find(&table.text).await?.ok_or_else(|| unknown(Kind::Table, table))?.entry;
+        call.require_named(Some(Privilege::Select), &pattern).await?;
+        let hint = "Use CREATE TABLE … AS TABLE … WITH NO DATA.";
+        pattern.expect(Kind::Table).map_err(|error| error.with_hint(hint).at(table.position))?;
+        patterns.push(pattern);
+    }
+    let mut whole = create.with_columns_of(&Vec::from_iter(patterns.iter().map(|pattern| &pattern.table)))?;
+    for (like, pattern) in create.likes.iter().zip(&patterns) {
+        whole.constraints.extend(constraints::copied(pattern, like));
+    }
+    Ok(whole)
 }
 
 /// What something new of this name starts with, if it can have the name. That it is taken is an error, or else a notice.
@@ -48,10 +66,6 @@ pub(crate) async fn claim_name(
     Ok(None)
 }
 
-pub(crate) fn notice_unenforced(call: &Call, constraint: &str) {
-    call.notice(format!("{constraint} is accepted, and not enforced"));
-}
-
 /// Frees the entry's name, and gives it with the new one.
 pub(crate) async fn rename(call: &Call, entry: Entry, to: &Name) -> Result<Entry> {
     if is_temporary(&entry.table.name) != is_temporary(&to.text) {
@@ -74,9 +88,9 @@ pub(crate) fn distribution(table: &Table, layout: Option<Layout>) -> Result<Dist
     Ok(Distribution::Sharded { key, split: vec![] })
 }
 
-pub(crate) fn truncate(call: &Call, scope: &Scope, names: &[Name]) -> Result<Outcome> {
-    for name in names {
-        let table = &scope.get(Kind::Table, name)?.entry;
+pub(crate) async fn truncate(call: &Call, scope: &Scope, names: &[Name], cascade: bool) -> Result<Outcome> {
+    let named = names.iter().map(|name| Ok(scope.get(Kind::Table, name)?.entry.clone())).collect::<Result<_>>()?;
+    for table in constraints::truncated_with(call, named, cascade).await? {
         call.transaction.put(table.truncated(), vec![]);
     }
     Ok(Outcome::Done("TRUNCATE TABLE".into()))

@@ -421,7 +421,11 @@ async fn carry_out(
             migrate::finish_restored(resolver.cluster, committed_columns).boxed().await;
             Ok(Outcome::Done("RESTORE".into()))
         }
-        Command::Truncate(names) => definition::truncate(call, scope, names),
+        Command::Truncate { names, cascade } => definition::truncate(call, scope, names, *cascade).boxed().await,
+        Command::DropIndex(drop) => {
+            let dropped = crate::constraints::drop_index(call, resolver.search_path, drop).boxed().await;
+            dropped.map(|()| Outcome::Done("DROP INDEX".into()))
+        }
         Command::CloneCapture(clone) => {
             build::clone(call, scope, clone).boxed().await.map(|()| Outcome::Done("CREATE CAPTURE".into()))
         }

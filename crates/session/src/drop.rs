@@ -32,6 +32,7 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
         }
     }
     drop.names.iter().for_each(|name| call.transaction.remove(&key(name)));
+    let mut gone = vec![];
     while let Some((name, id)) = dropped.pop() {
         for dependent in dependents(call, &name, id).await? {
             let described = format!("{} {}", dependent.kind(), dependent.table.name);
@@ -45,6 +46,10 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
             call.transaction.remove(&dependent.table.name);
             dropped.push((dependent.table.name.clone(), Some(dependent.id)));
         }
+        gone.push((name, id));
+    }
+    if matches!(kind, Kind::Table | Kind::Schema) {
+        crate::constraints::forget_tables(call, &gone, drop.cascade).await?;
     }
     Ok(Outcome::Done(format!("DROP {}", kind.to_string().to_uppercase())))
 }

@@ -99,7 +99,7 @@ pub(crate) async fn prepare(
             std::slice::from_ref(table)
         }
         Command::Change(step) => std::slice::from_ref(&step.target),
-        Command::Truncate(names) => names,
+        Command::Truncate { names, .. } => names,
         _ => &[],
     };
     written

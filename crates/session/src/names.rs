@@ -162,9 +162,14 @@ impl<'a> Lookup<'a> {
         let may_be_idle = |step: &Step| step.is_optional() || (has_question && what_if.has(step));
         let read = steps().flat_map(|step| if may_be_idle(step) { step.relations() } else { step.names() });
         let read = BTreeSet::from_iter(read.map(|name| self.scope.name_now(&name).to_owned()));
-        self.scope
-            .stored
-            .retain(|name, found| found.entry.kind() != Kind::Table || mentioned.contains(name) || read.contains(name));
+        // A foreign key may depend on the change.
+        let is_linked = |table: &Entry| {
+            table.constraints().is_some_and(|it| it.links().next().is_some())
+                && self.resolver.user.may(language::Privilege::Select, table)
+        };
+        self.scope.stored.retain(|name, tables::Found { entry, .. }| {
+            entry.kind() != Kind::Table || mentioned.contains(name) || read.contains(name) || is_linked(entry)
+        });
     }
 
     /// Takes the snapshot, for the stored names that these are or stand for. It asks the catalog if one is unknown.

@@ -417,10 +417,6 @@ impl Session {
             // `GRANT CONNECT`, which everybody may.
             Command::Needless(tag @ "GRANT") => tag,
             Command::Cursor(_) => return Err(Error::unsupported("a cursor outside PostgreSQL's protocol")),
-            Command::Needless("CREATE UNIQUE INDEX") => {
-                notices("UNIQUE is accepted, and not enforced".into());
-                "CREATE INDEX"
-            }
             Command::Needless(tag) => {
                 notices(format!(
                     "{tag} has nothing to do here: every file has its statistics, and old ones go by themselves"

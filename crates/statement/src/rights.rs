@@ -51,6 +51,15 @@ impl Call {
         self.user.reads_all() || Box::pin(self.rights_to_rows(capture, table)).await.is_ok()
     }
 
+    /// Whether the user may read a table, both as the statement has found it and by the grants of now.
+    pub async fn may_read_now(&self, table: &Entry) -> bool {
+        let Some(version) = PinnedTable::of(table).filter(|_| !self.user.reads_all()) else {
+            return self.user.reads_all();
+        };
+        let has_all = |needed: Vec<(Privilege, Arc<Entry>)>| needed.iter().all(|(it, entry)| self.user.may(*it, entry));
+        self.user.may(Privilege::Select, table) && self.to_read(&version).await.is_ok_and(|it| it.is_none_or(has_all))
+    }
+
     /// Fails unless the user has them.
     async fn rights_to_rows(&self, capture: &Entry, table: &str) -> Result<Vec<Right>> {
         let needed = match self.to_read(source(capture, table)?).await? {

@@ -14,7 +14,7 @@
 //! hold between names. A serializable transaction also needs whatever it read to be unchanged (`reads`), so that it could as well
 //! have run at the instant of its commit.
 //!
-//! An entry's owner, grants and comments are merged apart from its content: they come from the side that changed them.
+//! What is merged must also keep the constraints (`merged`). An entry's owner, grants and comments are merged apart from its content: they come from the side that changed them.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -30,6 +30,7 @@ use crate::entry::{Entry, Found, begin};
 use crate::errors::{CONFLICT, from_cluster, to_cluster};
 use crate::file::File;
 use crate::last_rights::epitaphs;
+use crate::merged::{Merged, add_linked};
 use crate::needs::Grounds;
 use crate::pins::{pins_of_capture, pins_of_table};
 use crate::reads::Reads;
@@ -61,6 +62,9 @@ pub trait Committing: Sync {
 
     /// Fails if the user has lost the right to make these changes. It is asked in each attempt to commit.
     async fn check_rights(&self) -> Result<Grounds>;
+
+    /// Fails if the transaction's changes to these tables and the others' together break a constraint.
+    async fn check_constraints(&self, tables: &[Merged]) -> Result<()>;
 
     /// Stages a file with just the tail's rows. That is needed when they were merged with older ones.
     async fn cut(&self, write: WriteId, table: &Entry, tail: Tail) -> Result<NewFiles>;
@@ -127,6 +131,8 @@ impl Transaction {
         let read = if statement.is_serializable() { std::mem::take(&mut *self.read.lock()) } else { Reads::default() };
         let kept = read.to_keep(|name| changes.contains_key(name));
         let mut at_stake = Vec::from_iter(changes.keys().map(String::as_str));
+        let constraints = changes.values().flatten().filter_map(|entry| entry.constraints());
+        at_stake.extend(constraints.flat_map(|it| it.parents()).map(|parent| parent.likely_name.as_str()));
         match &kept {
             Some(kept) => at_stake.extend(kept.iter().map(String::as_str)),
             None => at_stake.push(ALL_NAMES),
@@ -197,7 +203,7 @@ impl Merge<'_> {
         let relied_on = Dependencies { base: self.base, now: self.now, changes: &changes }.check().await?;
         Grounds { names: Vec::from_iter(relied_on), values: vec![] }.add_to(&mut self.decision);
         // The tables that had the changed names. One may have moved to another of them.
-        let mut tables = vec![];
+        let (mut tables, mut constrained) = (vec![], vec![]);
         for name in changes.keys() {
             tables.extend(self.claim(name).await?);
             self.decision.changes.extend(pins_of_capture(self.now, name).map(|pin| (pin, Change::Remove)));
@@ -220,6 +226,10 @@ impl Merge<'_> {
                         }
                         let merged = Box::pin(self.merge_table(&base.entry, ours, &theirs.entry)).await?;
                         let merged = merged.succeeding(last_annotated(&base.entry, ours, &theirs.entry)?);
+                        if merged.constraints().is_some() {
+                            let [base, ours, theirs] = [&base.entry, ours, &theirs.entry].map(Arc::clone);
+                            constrained.push(Merged { base, ours, theirs, merged: Arc::new(merged.clone()) });
+                        }
                         Box::pin(merged.listing(self.cluster, self.write)).await?.manifest([&theirs, &base])?
                     }
                 },
@@ -228,7 +238,15 @@ impl Merge<'_> {
         }
         for (dropped, theirs) in tables {
             self.check_unwritten(&dropped.entry, &theirs.entry)?;
+            if dropped.entry.constraints() != theirs.entry.constraints() {
+                return Err(conflict(&dropped.entry.table.name, "altered"));
+            }
             self.remove_pins_of(&dropped.entry);
+        }
+        if !constrained.is_empty() {
+            let parents = Box::pin(add_linked(&mut constrained, self.base, self.now)).await?;
+            Grounds { names: parents, values: vec![] }.add_to(&mut self.decision);
+            self.statement.check_constraints(&constrained).await?;
         }
         self.decision.epitaphs = epitaphs(self.dropped_by(&changes).await?);
         check_room(self.now, Vec::from_iter(self.changes.values().flatten().map(Arc::as_ref))).await?;

@@ -13,11 +13,16 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use cluster::Cluster;
+use exact::Result;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use term_executor::RowNumbers;
 
+use crate::entry::Entry;
 use crate::file::{File, NumberedFile};
 use crate::relation::Relation;
+use crate::version::{SHARDS_AT_ONCE, Tail};
 
 /// The rows `before` are `kept` and `removed`, and the rows now are `kept` and `added`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,6 +68,36 @@ impl Difference {
     /// How many rows are removed, and how many added.
     pub fn counts(&self) -> [u64; 2] {
         [self.removed.statistics.rows, self.added.statistics.rows]
+    }
+}
+
+impl Entry {
+    /// The rows that an older version of the table has and this one lacks, and those that it has gained. Both may have rows that have only moved.
+    pub async fn changes_since(&self, cluster: &Cluster, older: &Entry) -> Result<[Arc<Relation>; 2]> {
+        let (before, now) = (&older.relations[0], &self.relations[0]);
+        let (mut removed, mut added) = (vec![], vec![]);
+        if let Some(tails) = self.appended_since(cluster, older).await? {
+            added.extend(tails.into_iter().filter_map(|Tail { file, skipped_rows }| {
+                let rows = (file.all_rows() - file.mask.rows()).into_iter().take(skipped_rows as usize);
+                file.without(&rows.collect())
+            }));
+        } else {
+            let keeps_places = self.table_version().moved_in() <= older.table_version().number;
+            let of_shard = |shard| async move {
+                let files = [before.numbered_files(cluster, shard).await?, now.numbered_files(cluster, shard).await?];
+                Result::<_>::Ok(FileDifference::all(&files[0], &files[1], keeps_places))
+            };
+            let shards = 0..if now.is_replicated() { 1 } else { cluster.shard_count() };
+            let differences: Vec<_> = stream::iter(shards).map(of_shard).buffered(SHARDS_AT_ONCE).try_concat().await?;
+            for difference in differences {
+                match difference {
+                    FileDifference::Removed(file) => removed.push(file),
+                    FileDifference::Added((_, file), rows) => added.extend(file.only(&rows)),
+                }
+            }
+        }
+        added.sort_by(File::compare_groups);
+        Ok([before.with_files(removed), now.with_files(added)].map(Arc::new))
     }
 }
 

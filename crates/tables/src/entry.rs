@@ -111,7 +111,7 @@ impl Entry {
     /// Its encoded size, without what grows with the rows that are stored.
     pub(crate) fn definition_bytes(&self) -> usize {
         if self.kind() == Kind::Table {
-            return encode(&(&self.table, &self.annotations)).len();
+            return encode(&(&self.table, &self.annotations, self.constraints())).len();
         }
         let files_bytes = self.relations.iter().map(|relation| encode(&relation.loose_files()).len()).sum();
         encode(self).len().saturating_sub(files_bytes)

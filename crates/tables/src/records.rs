@@ -47,6 +47,9 @@ pub struct Version {
     pub loaded: crate::LoadedFiles,
     #[serde(default)]
     pub loaded_changes: crate::LoadedChanges,
+    /// Absent while it has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub constraints: Option<Arc<crate::Constraints>>,
     /// Has seen all of its rows, and perhaps some that have been deleted since.
     pub summary: Summary,
 }
@@ -79,6 +82,8 @@ pub struct Origin {
     /// The settings of the session that made it, under which its definition is always bound.
     #[serde(default)]
     pub dates: exact::Dates,
+    #[serde(default, skip_serializing_if = "crate::CapturedConstraints::is_empty")]
+    pub constraints: crate::CapturedConstraints,
 }
 
 impl Origin {

@@ -23,7 +23,7 @@ use crate::records::{Id, Version};
 use crate::relation::{Format, Relation, Replacement};
 
 /// How many shards' lists are compared at a time.
-const SHARDS_AT_ONCE: usize = 16;
+pub(crate) const SHARDS_AT_ONCE: usize = 16;
 
 /// Files that a write has staged for a table.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -86,6 +86,7 @@ impl Entry {
             partition_by,
             loaded: Default::default(),
             loaded_changes: Default::default(),
+            constraints: None,
             summary,
         };
         Entry::new(owner, table, vec![Arc::new(relation)], Body::Table(version))

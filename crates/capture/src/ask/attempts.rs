@@ -2,7 +2,7 @@
 //!
 //! All of that is in [`answer_keeping`]. Three things show only once rows are read:
 //!
-//! * whether the statements stay within their classes' scopes and domains. They nearly always do, so the validation
+//! * whether the statements stay within their classes' scopes and domains, and keep the constraints. They nearly always do, so the validation
 //!   queries run beside the answer, which is thrown away if they find otherwise;
 //! * whether a cached level is still there;
 //! * whether an error is the scenario's own (see [`Care`]).
@@ -13,7 +13,7 @@ use std::time::Instant;
 use algebra::Plan;
 use dataflow::{Dataflow, Executor, Flow, Inputs, LOST};
 use exact::{Code, Error, Result};
-use futures::future::{try_join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use provenance::{Admission, Evaluation, Form, Valuation};
 use statement::{Call, LevelCache};
@@ -177,7 +177,8 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
         && !call.settings.refuses_undeclared()
         && asked.database.inputs(asked.capture.query()).boxed().await.is_ok();
     if asked.traced.is_some() || is_better_rerun {
-        return asked.database.run_changes().boxed().await.map(|()| Verdict::Rerun(None));
+        asked.database.run_changes().boxed().await?;
+        return check_for_rerun(asked).boxed().await.map(|()| Verdict::Rerun(None));
     }
     match asked.capture.admission(call, &asked.found.entry, &asked.database.scenario).await {
         Ok(admission) => {
@@ -193,7 +194,7 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
                 let counts = Vec::from_iter(by_ranges.map(|changes_nothing| changes_nothing.then_some(0)));
                 asked.database.tell_changed_rows(&asked.database.scenario.changes, counts, &[]).await;
             }
-            let needs_validation = admission.validations().next().is_some();
+            let needs_validation = admission.validations().next().is_some() || asked.database.may_break_constraints();
             Ok(if needs_validation {
                 Verdict::Presumed(admission)
             } else {
@@ -208,10 +209,14 @@ async fn presume<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Verdict<'a>> {
 async fn settle<'a>(call: &Call, asked: &Asked<'_>, verdict: &Verdict<'a>) -> Result<Verdict<'a>> {
     let of_one_edition = |own| asked.capture.check_one_edition(&asked.database.scenario, &own).map(|()| own);
     match verdict {
-        Verdict::Presumed(admission) => match validate(call, asked.found, admission).await.and_then(of_one_edition) {
-            Ok(valuation) => Ok(Verdict::Declared(valuation)),
-            Err(error) => undeclared(call, asked, error, call.settings.counts_changes()).await,
-        },
+        Verdict::Presumed(admission) => {
+            let (validated, kept) =
+                join(validate(call, asked.found, admission), asked.database.check_constraints()).await;
+            match validated.and_then(of_one_edition) {
+                Ok(valuation) => kept.map(|()| Verdict::Declared(valuation)),
+                Err(error) => undeclared(call, asked, error, call.settings.counts_changes()).await,
+            }
+        }
         Verdict::Declared(valuation) => Ok(Verdict::Declared(valuation.clone())),
         Verdict::Rerun(reason) => Ok(Verdict::Rerun(reason.clone())),
     }
@@ -219,7 +224,15 @@ async fn settle<'a>(call: &Call, asked: &Asked<'_>, verdict: &Verdict<'a>) -> Re
 
 async fn undeclared<'a>(call: &Call, asked: &Asked<'_>, error: Error, have_run: bool) -> Result<Verdict<'a>> {
     rerun::begin(call, asked, &error, have_run).await?;
-    Ok(Verdict::Rerun(Some(error)))
+    check_for_rerun(asked).boxed().await.map(|()| Verdict::Rerun(Some(error)))
+}
+
+/// Checks the constraints of a scenario that has not been admitted, and so needs the right to read the capture's tables.
+pub(crate) async fn check_for_rerun(asked: &Asked<'_>) -> Result<()> {
+    if asked.database.may_break_constraints() {
+        asked.database.call.check_shows_all_rows(&asked.found.entry).await?;
+    }
+    asked.database.check_constraints().await
 }
 
 impl<'a> Verdict<'a> {

@@ -20,6 +20,7 @@ use statement::{Answered, Call, Kept, Place, Renamed, Scope};
 use tables::{Found, Kind};
 
 use super::changed_rows::Stored;
+use super::constraints::{Suspect, stored_table, tables_linked_with};
 use super::naming::{is_for, pinned, with_hint_at_renames};
 use crate::stored::Capture;
 
@@ -40,17 +41,19 @@ pub(crate) struct Database<'a> {
     pub(super) call: &'a Call,
     pub(super) scope: &'a Scope,
     /// Has the tables that are not the capture's own.
-    tables: &'a Scope,
+    pub(super) tables: &'a Scope,
     /// Those of the statement that is being taken in.
     questions: BTreeMap<String, Answered>,
     /// Absent for the database of the tables as they are now.
-    captured: Option<(&'a Found, &'a Capture)>,
+    pub(super) captured: Option<(&'a Found, &'a Capture)>,
     /// How the capture's tables are named in statements and in their plans, if not as in its own.
     renamed: Option<&'a Renamed>,
     /// The changes to the capture's own tables, by its names for them, and its parameters.
     pub scenario: Scenario,
     /// The changes to other tables.
-    other_changes: Vec<Change>,
+    pub(super) other_changes: Vec<Change>,
+    /// The statements whose constraints are to be checked.
+    pub(super) suspects: Vec<Suspect>,
     /// The capture's table that a statement is joining to others, if it reads only columns that a `BY` names.
     being_joined: Option<&'a str>,
 }
@@ -68,6 +71,7 @@ impl<'a> Database<'a> {
             renamed,
             scenario: Scenario::default(),
             other_changes: vec![],
+            suspects: vec![],
             being_joined: None,
         }
     }
@@ -90,7 +94,7 @@ impl<'a> Database<'a> {
         subqueries: &impl Subqueries,
     ) -> Result<()> {
         let (mut counts, mut asking) = (vec![], self.scope.ask.is_some().then(|| self.call_for_questions()));
-        let mut told_further_out = vec![];
+        let (mut told_further_out, mut taken) = (vec![], vec![]);
         for &place in places {
             let step = &*what_if.steps()[place];
             // It was chosen for the sake of another capture, which a later subquery reads.
@@ -102,6 +106,7 @@ impl<'a> Database<'a> {
                 continue;
             }
             self.check_names(step).await?;
+            taken.push(place);
             if let Some(change) = self.made_further_out(step) {
                 told_further_out.push(counts.len());
                 self.other_changes.push(change);
@@ -125,6 +130,7 @@ impl<'a> Database<'a> {
             }
             let hinted = |error| if self.renamed.is_some() { with_hint_at_renames(error) } else { error };
             let change = earlier.change(step).await.map_err(hinted)?;
+            self.note_for_constraints(what_if, place, &taken, &change);
             if let Some(table) = self.captured_name(&change.table) {
                 if let Some((call, (found, _))) = asking.as_mut().zip(self.captured) {
                     let version = pinned(found).find(|version| version.name == table).cloned();
@@ -221,7 +227,7 @@ impl<'a> Database<'a> {
     }
 
     /// What the capture calls the table of this name, if that is one of its own.
-    fn captured_name(&self, name: &str) -> Option<&'a str> {
+    pub(super) fn captured_name(&self, name: &str) -> Option<&'a str> {
         match self.renamed {
             Some(renamed) => renamed.captured_names.get(name).map(String::as_str),
             None => self.declaration()?.tables.get_key_value(name).map(|(name, _)| name.as_str()),
@@ -387,7 +393,7 @@ impl Relations for Database<'_> {
     }
 }
 
-/// The places of the statements that are `wanted`, and of the earlier ones that change what those read.
+/// The places of the statements that are `wanted`, and of the earlier ones that change what those read, or what their foreign keys do.
 pub(super) fn needed_statements(
     scope: &Scope,
     what_if: &WhatIf,
@@ -398,13 +404,14 @@ pub(super) fn needed_statements(
         places.extend(0..what_if.steps().len());
         return places;
     }
-    let (mut read, mut captures) = (BTreeSet::new(), vec![]);
+    let (mut read, mut captures, mut linked) = (BTreeSet::new(), vec![], BTreeSet::new());
     for (place, step) in what_if.steps().iter().enumerate().rev() {
         let is_read = step.table().is_some_and(|table| {
             read.contains(scope.name_now(&table.text)) || captures.iter().any(|captured| is_for(scope, *captured, step))
         });
-        if is_read || wanted(place, step) {
+        if is_read || stored_table(scope, step).is_some_and(|id| linked.contains(&id)) || wanted(place, step) {
             places.insert(place);
+            linked.extend(tables_linked_with(scope, step));
             let among = Capture::among(scope, &step.relations()).into_iter().flatten();
             captures.extend(among.map(|(_, found, capture)| (found, capture)));
             read.extend(step.names().iter().map(|name| scope.name_now(name).to_owned()));

@@ -5,6 +5,7 @@
 //! | Find the captures that the `SELECT` reads, each with its own scenario | `question` |
 //! | Bind the scenario's statements, and run their subqueries | `database` |
 //! | Choose for each capture a plan over its terms, or else a `rerun` | `attempts` |
+//! | Check that the statements keep the tables' constraints | `constraints` |
 //! | Send a question about a few customers straight to their shards | `narrow` |
 //! | Run what the evaluator asks for on the way to that plan | `runner` |
 //! | Put those plans in the place of the captures' names | `compose`, `push_down` |
@@ -14,6 +15,7 @@
 mod attempts;
 mod changed_rows;
 mod compose;
+mod constraints;
 mod database;
 pub mod describe;
 mod explain;
@@ -39,7 +41,7 @@ use itertools::Itertools;
 use language::{Answer, Binder, Declaration, Explain, Name, Recipient, Select, Table, WhatIf};
 use statement::{Call, ResultShape, Rows, Scope};
 
-pub(crate) use self::attempts::{admit, tell_of_misses};
+pub(crate) use self::attempts::{admit, check_for_rerun, tell_of_misses};
 pub(crate) use self::compose::splice;
 pub use self::database::{bytes_as_values, values};
 pub(crate) use self::fault::first_fault;

@@ -14,6 +14,7 @@ use statement::{Call, Scope};
 use tables::{Found, Reference};
 
 use super::attempts;
+use super::constraints::is_linked_to;
 use super::database::{Database, Subqueries, needed_statements};
 use super::naming::{check_nothing_is_missed, is_for};
 use crate::stored::Capture;
@@ -86,13 +87,13 @@ impl<'a> Asker<'a> {
     /// The captures among these names, and the database in which the tables among them are read.
     pub async fn prepare(&self, names: &BTreeSet<String>, what_if: &WhatIf) -> Result<(Vec<Asked<'a>>, Database<'a>)> {
         check_nothing_is_missed(self.scope, &self.call.transaction, names, what_if).await?;
-        let (asked, for_captures) = self.prepare_captures(names, what_if).await?;
+        let (asked, for_captures, taken) = self.prepare_captures(names, what_if).await?;
         let mut database = Database::new(self.call, self.scope, None);
         let is_read = |step: &Step| step.table().is_some_and(|table| names.contains(self.scope.name_now(&table.text)));
         if for_captures.len() == what_if.steps().len() && !what_if.steps().iter().any(|step| is_read(step)) {
             return Ok((asked, database));
         }
-        let indexes = statements_for_tables(self.scope, names, what_if, &for_captures);
+        let indexes = statements_for_tables(self.scope, names, what_if, &taken);
         let for_tables = needed_statements(self.scope, what_if, |_, step| is_read(step));
         // A question in `FROM` has been given the statements before it too, and tells what it makes of them.
         let has_question = names.iter().any(|name| Answer::is_question(name));
@@ -104,6 +105,7 @@ impl<'a> Asker<'a> {
             self.call.notice(notice);
         }
         database.apply(what_if, &indexes, self).await?;
+        database.check_constraints().await?;
         Ok((asked, database))
     }
 
@@ -125,14 +127,14 @@ impl<'a> Asker<'a> {
         format!("{reader} does not read {target}, so changing it{by} has no effect on that {it}")
     }
 
-    /// Also gives the indexes of the statements that apply to some capture.
+    /// Also gives the indexes of the statements that apply to some capture, and of all that their databases have taken in.
     async fn prepare_captures(
         &self,
         names: &BTreeSet<String>,
         what_if: &WhatIf,
-    ) -> Result<(Vec<Asked<'a>>, BTreeSet<usize>)> {
+    ) -> Result<(Vec<Asked<'a>>, BTreeSet<usize>, BTreeSet<usize>)> {
         let mut asked = vec![];
-        let mut used = BTreeSet::new();
+        let (mut used, mut taken) = (BTreeSet::new(), BTreeSet::new());
         for name in names {
             if let Some((_, answer)) = self.scope.answers.get(name) {
                 asked.push(self.boxed_answer(name, answer).await?);
@@ -140,8 +142,13 @@ impl<'a> Asker<'a> {
                 && let Some(capture) = Capture::of(&found.entry)?
             {
                 capture.doubts.zones.check_are_latest()?;
-                let places =
+                let mut places =
                     needed_statements(self.scope, what_if, |_, step| is_for(self.scope, (found, capture), step));
+                used.extend(&places);
+                if what_if.steps().iter().any(|step| is_linked_to(self.scope, found, step)) {
+                    let is_wanted = |at, step: &Step| places.contains(&at) || is_linked_to(self.scope, found, step);
+                    places = needed_statements(self.scope, what_if, is_wanted);
+                }
                 let mut database = Database::new(self.call, self.scope, Some((found, capture)));
                 if capture.doubts.has_other_zones() {
                     let (applied, zones) =
@@ -152,10 +159,10 @@ impl<'a> Asker<'a> {
                 }
                 let (source, database) = (Source::Named(name.clone()), database.named_as_captured());
                 asked.push(Asked { source, found, capture, database, traced: None });
-                used.extend(places);
+                taken.extend(places);
             }
         }
-        Ok((asked, used))
+        Ok((asked, used, taken))
     }
 
     /// Boxed, since it and [`Asker::prepare`] call each other.
@@ -231,7 +238,7 @@ impl Subqueries for Asker<'_> {
             let names = names.collect();
             check_nothing_is_missed(self.scope, &self.call.transaction, &names, &what_if).await?;
             let inner = Asker { depth: self.depth + 1, inputs: &step.inputs, ..*self };
-            let (asked, _) = inner.prepare_captures(&names, &what_if).await?;
+            let (asked, ..) = inner.prepare_captures(&names, &what_if).await?;
             Ok(attempts::answer(self.call, plan, &asked, database).await?.flow.batches)
         };
         asking.boxed()

@@ -22,7 +22,7 @@ pub async fn clone(call: &Call, scope: &Scope, clone: &CloneCapture) -> Result<(
         let message = format!("capture \"{}\" may hold rows that were purged", clone.source.text);
         return Err(Error::new(Code::new(b"55000"), message).with_hint("Refresh it first."));
     }
-    let mut tables = vec![];
+    let mut tables = call.transaction.linked_versions(&source.entry).await?;
     for table in &origin.tables {
         match call.pinned(&source.entry, &table.name).await {
             Err(gone) if gone.code == Code::UNDECLARED => {}

@@ -26,7 +26,9 @@ use futures::TryStreamExt;
 use futures::future::{OptionFuture, join, join_all, try_join_all};
 use language::{CreateCapture, Declaration, Definition, Table};
 use statement::{Call, Rows, Scope};
-use tables::{Body, Encoded, Entry, Format, Kind, Origin, PinnedTable, Publication, Relation, Upkeep};
+use tables::{
+    Body, CapturedConstraints, Encoded, Entry, Format, Found, Kind, Origin, PinnedTable, Publication, Relation, Upkeep,
+};
 
 use self::artefacts::Artefacts;
 pub use self::incremental::Basis;
@@ -159,6 +161,8 @@ struct Bound {
     zones: ZoneRules,
     intent: Intent,
     origin: Origin,
+    /// The versions that it pins for the sake of foreign keys.
+    linked: Vec<Found>,
     /// Present if it may be made from that one's terms.
     previous: Option<Previous>,
 }
@@ -177,6 +181,12 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
         Some(old) => call.transaction.superseded(old, &pinned).await?,
         None => vec![],
     };
+    let (constraints, linked) = match &made.intent {
+        Intent::Revise { old } => {
+            (old.origin().expect("it is a capture").constraints.clone(), call.transaction.linked_versions(old).await?)
+        }
+        _ => CapturedConstraints::of(&call.transaction, &Vec::from_iter(scope.stored.values())).await?,
+    };
     let origin = Origin {
         definition: made.definition,
         over_tables: create.definition(),
@@ -189,13 +199,14 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
         upkeep: Upkeep::default(),
         views: Default::default(),
         dates: call.dates,
+        constraints,
     };
-    Ok(Bound { call, scope, create, definition, zones, intent: made.intent, origin, previous: None })
+    Ok(Bound { call, scope, create, definition, zones, intent: made.intent, origin, linked, previous: None })
 }
 
 /// Stages a capture's terms under the write, and gives its entry. It can look up no name but its own.
 async fn build(bound: Bound, write: &cluster::Write) -> Result<(Publication, Intent)> {
-    let Bound { ref call, ref scope, create, definition, zones, intent, mut origin, previous } = bound;
+    let Bound { ref call, ref scope, create, definition, zones, intent, mut origin, linked, previous } = bound;
     let name = &create.name.text;
     let following =
         previous.as_ref().map(|previous| Box::pin(previous.follow(call, scope, write, &definition, &zones)));
@@ -235,7 +246,7 @@ async fn build(bound: Bound, write: &cluster::Write) -> Result<(Publication, Int
         stored.into_iter().map(|stored| (stored.relation, stored.staged)).unzip();
     let table = Table::of_fields(name, &capture.fields);
     let entry = Entry::new(call.user.reference(), table, relations, Body::Capture(origin, Encoded::new(&capture)));
-    let tables = scope.stored.values().cloned().collect();
+    let tables = scope.stored.values().cloned().chain(linked).collect();
     Ok((Publication { entry, staged: staged.concat(), tables, source }, intent))
 }
 

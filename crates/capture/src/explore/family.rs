@@ -11,6 +11,8 @@ use std::sync::atomic::AtomicUsize;
 
 use algebra::Plan;
 use exact::{Code, Error, Expr, Result, Type, Value, Vector};
+use futures::FutureExt;
+use futures::future::try_join_all;
 use itertools::Itertools;
 use language::{Coordinate, Edit, Name, Scenario, Step};
 use provenance::{Points, Rows};
@@ -24,6 +26,8 @@ use crate::stored::Capture;
 
 /// Other connections share the thread on which the statement is bound at each point.
 const POINTS_BOUND_AT_ONCE: usize = 64;
+/// Each may need a query for its constraints.
+const POINTS_CHECKED_AT_ONCE: usize = 16;
 /// So many points with different texts, and so many with different keys, are admitted one by one, for the notice of one that is mistyped.
 const POINTS_NOTICED_MAX: usize = 256;
 
@@ -35,6 +39,8 @@ pub(super) struct Family<'a> {
     /// A parameter that differs has some value here that is not its default.
     pub scenario: Scenario,
     pub points: Points,
+    /// Whether some point's statements may break a constraint that the first one's keep.
+    pub may_break_constraints: bool,
 }
 
 impl Subject {
@@ -128,8 +134,28 @@ impl Subject {
                 columns.push(Vector::from_values(&values, parameter.ty));
             }
         }
+        let has_input =
+            |step: &Arc<Step>| !step.is_setting() && points[0].inputs.iter().any(|it| step.reads_input(&it.name));
+        let may_break_constraints =
+            asked.database.may_break_constraints() && (!absences.is_empty() || steps.iter().any(has_input));
         let points = Points { rows: Rows { count: points.len(), columns }, first_parameter, settings };
-        Ok(Some(Family { name, found, capture, select: query.plan, scenario, points }))
+        Ok(Some(Family { name, found, capture, select: query.plan, scenario, points, may_break_constraints }))
+    }
+
+    /// Fails if one of a family's points, which have been admitted, breaks a constraint.
+    pub(super) async fn check_constraints(&self, family: &Family<'_>, points: &[Point]) -> Result<()> {
+        let named = &Name { text: family.name.to_owned(), position: 0 };
+        let check = async |point: &Point| {
+            let (call, subqueries) =
+                (Call { notices: Arc::new(drop), ..self.call_at(point.inputs.clone()) }, AtomicUsize::new(0));
+            let what_if = self.what_if.only(|place| !point.left_out.contains(&place));
+            ask::under(&call, &self.scope, named, &what_if, &subqueries).await?.database.check_constraints().await
+        };
+        for points in points.chunks(POINTS_CHECKED_AT_ONCE).filter(|_| family.may_break_constraints).collect_vec() {
+            try_join_all(points.iter().map(|point| check(point).boxed()).collect_vec()).await?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
     }
 
     /// Whether the `SELECT`'s other relations, and the statements' subqueries, are tables that need not be read for each

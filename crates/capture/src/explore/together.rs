@@ -58,6 +58,7 @@ impl Subject {
             outcomes.push(row.columns.iter().map(|column| column.value(0)).collect());
         }
         let valuation = admission.conclude(&outcomes)?;
+        self.check_constraints(&family, points).boxed().await?;
 
         let mut levels = levels::for_scenario(call, family.found, family.capture, &valuation, true).await;
         let wanted = Mutex::new(levels.wanted(Want::default()));

@@ -25,6 +25,7 @@ pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &What
     asked.note_edition(true)?;
     let (query, values) = (traceable(call, &asked)?, asked.parameters());
     asked.database.run_changes().await?;
+    ask::check_for_rerun(&asked).await?;
     let rows = async |care| {
         let mut trace = Trace::of_operators(&query, &values, question, care)?;
         let (tables, mut rows) = (Tables::of(call, &asked, &query, &mut trace).await?, vec![]);

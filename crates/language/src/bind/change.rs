@@ -62,6 +62,14 @@ impl Binder<'_> {
         self.within(Scope::default(), Clause::Plain("INSERT"), |binder| binder.inserted_rows(insert, table))
     }
 
+    /// The condition of a `CHECK`, over one row of the table.
+    pub(crate) fn check_of_row(&mut self, written: &ast::Expr, table: &Table, has_clock: bool) -> Result<Expr> {
+        self.typing.now.take_if(|_| !has_clock);
+        self.declarations.set_text_types(table, |position| table.column(position));
+        let row = Scope::of_table(&table.name, table);
+        self.within(row, Clause::Plain("check constraints"), |binder| binder.predicate(written, "CHECK"))
+    }
+
     /// What the statements mean to one capture, if none of them reads other tables.
     pub fn scenario(&mut self, what_if: &WhatIf, declaration: &Declaration) -> Result<Scenario> {
         let mut scenario = Scenario::default();

@@ -6,7 +6,7 @@ use exact::Result;
 use sqlparser::parser::Parser;
 
 use super::Reader;
-use super::table::Constraints;
+use super::constraint::Constraints;
 use crate::{AlterTable, Alteration, Name, Table, Written, bind, in_schema};
 
 impl Reader<'_> {
@@ -35,13 +35,21 @@ impl Reader<'_> {
         }
         let position = self.position();
         let Some(verb) = self.one_of(&["add", "drop", "rename", "alter"]) else {
-            let hint = "Columns can be added, dropped, renamed and altered, and the table can be renamed.";
+            let hint = "Columns and constraints can be added, dropped and renamed, columns can be altered, and the table can be renamed.";
             return Err(self.unsupported_since(position).with_hint(hint));
         };
         if verb == "add" {
             return self.addition();
+        } else if verb == "drop" && self.word("constraint") {
+            let (if_exists, name) = (self.words(&["if", "exists"]), self.name()?.text);
+            let cascade = self.one_of(&["restrict", "cascade"]) == Some("cascade");
+            return Ok(vec![Alteration::DropConstraint { name, if_exists, cascade }]);
+        } else if verb == "rename" && self.word("constraint") {
+            let name = self.name()?.text;
+            self.expect_word("to")?;
+            return Ok(vec![Alteration::RenameConstraint { name, to: self.name()?.text }]);
         } else if self.at_word("constraint") {
-            return Err(self.unsupported_since(position).with_hint("Constraints are not kept, except for NOT NULL."));
+            return Err(self.unsupported_since(position).with_hint("Drop the constraint, and add it again."));
         }
         self.word("column");
         let if_exists = verb == "drop" && self.words(&["if", "exists"]);
@@ -62,21 +70,14 @@ impl Reader<'_> {
     /// A column or a constraint, after `ADD`.
     fn addition(&mut self) -> Result<Vec<Alteration>> {
         let mut constraints = Constraints::default();
-        let mut alterations = vec![];
-        if !self.constraint(None, &mut constraints)? {
-            self.word("column");
-            let if_not_exists = self.words(&["if", "not", "exists"]);
-            let mut added = Table { name: String::new(), columns: vec![] };
-            self.table_column(&mut added, &mut constraints)?;
-            let mut column = added.columns.remove(0);
-            // Its constraints come with it, or not at all.
-            column.not_null |= !std::mem::take(&mut constraints.primary_key).is_empty();
-            alterations.push(Alteration::AddColumn { column, if_not_exists });
+        if self.constraint(None, &mut constraints)? {
+            return Ok(vec![Alteration::AddConstraint { constraint: constraints.all.remove(0), if_not_exists: false }]);
         }
-        let keys = constraints.primary_key.into_iter();
-        alterations.extend(keys.map(|column| Alteration::SetNotNull { column, not_null: true }));
-        alterations.extend(constraints.written.into_iter().map(Alteration::Unenforced));
-        Ok(alterations)
+        self.word("column");
+        let if_not_exists = self.words(&["if", "not", "exists"]);
+        let mut added = Table { name: String::new(), columns: vec![] };
+        self.table_column(&mut added, &mut constraints)?;
+        Ok(vec![Alteration::AddColumn { column: added.columns.remove(0), if_not_exists, constraints: constraints.all }])
     }
 
     fn column_alteration(&mut self, column: Name) -> Result<Alteration> {

@@ -23,7 +23,7 @@ impl Reader<'_> {
         } else if !or_replace && self.word("index") {
             return Ok(self.needless("CREATE INDEX"));
         } else if !or_replace && self.words(&["unique", "index"]) {
-            return Ok(self.needless("CREATE UNIQUE INDEX"));
+            return self.unique_index().map(Command::AlterTable);
         } else if !or_replace && self.words(&["external", "table"]) {
             return self.create_external_table().map(Command::CreateExternalTable);
         }
@@ -64,7 +64,7 @@ impl Reader<'_> {
         let kinds = [Kind::Table, Kind::View, Kind::Capture, Kind::Scenario, Kind::Schema];
         let Some(kind) = kinds.into_iter().find(|kind| self.word(&kind.to_string())) else {
             return match self.word("index") {
-                true => Ok(self.needless("DROP INDEX")),
+                true => self.drop_index().map(Command::DropIndex),
                 false => Err(self.unsupported_since(position).with_hint(KINDS_HINT)),
             };
         };

@@ -3,6 +3,7 @@
 mod alter;
 mod call_sites;
 mod capture;
+mod constraint;
 mod copy;
 mod cursor;
 mod definition;
@@ -68,6 +69,11 @@ impl Statement {
 /// A capture's query, from its own text.
 pub(crate) fn query(text: &str) -> Result<ast::Query> {
     with_reader(text, |reader| reader.tree().map(|tree| *tree))
+}
+
+/// A constraint's condition, from its own text.
+pub(crate) fn expression(text: &str) -> Result<ast::Expr> {
+    with_reader(text, |reader| reader.expr())
 }
 
 /// A named scenario's statements, from its own text.

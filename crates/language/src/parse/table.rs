@@ -9,34 +9,68 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Location, Span, Token};
 
 use super::Reader;
+use super::constraint::Constraints;
 use crate::alteration::Storage;
 use crate::{
-    Command, CreateExternalTable, CreateTable, CreateTableAs, Layout, Name, Select, StoredAs, Table, TableColumn, bind,
+    Command, CreateExternalTable, CreateTable, CreateTableAs, Layout, Like, Name, Select, StoredAs, Table, TableColumn,
+    bind,
 };
 
 impl Reader<'_> {
     pub(super) fn create_table(&mut self, is_temporary: bool) -> Result<Command> {
         let if_not_exists = self.words(&["if", "not", "exists"]);
+        let is_bare = is_temporary || self.parser.peek_nth_token_ref(1).token != Token::Period;
         let name = self.new_relation(is_temporary)?;
         // A list of names, where a list of columns would go on with a type.
         let is_only_names = matches!(self.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen);
         if *self.peek() != Token::LParen || is_only_names {
             return self.create_table_as(name, if_not_exists).map(Command::CreateTableAs);
         }
+        let mut constraints = Constraints { all: vec![], bare_table: is_bare.then(|| name.text.clone()) };
         let mut table = Table { name: name.text, columns: Vec::new() };
-        let mut constraints = Constraints::default();
+        let mut likes = vec![];
         self.enclosed(|reader| match reader.constraint(None, &mut constraints)? {
             true => Ok(()),
-            false if reader.at_word("like") => Err(Error::unsupported("LIKE in CREATE TABLE")
-                .with_hint("Use CREATE TABLE … AS TABLE … WITH NO DATA.")
-                .at(reader.position())),
+            false if reader.word("like") => reader.like(table.columns.len()).map(|like| likes.push(like)),
             false => reader.table_column(&mut table, &mut constraints),
         })?;
-        for position in constraints.primary_key.iter().map(|name| table.position(name)).collect::<Result<Vec<_>>>()? {
-            table.columns[position].not_null = true;
+        let storage = self.storage(Storage::default())?;
+        let create = match likes.is_empty() {
+            true => storage.of(table, if_not_exists)?,
+            false => CreateTable { likes, storage, ..Storage::default().of(table, if_not_exists)? },
+        };
+        Ok(Command::CreateTable(CreateTable { constraints: constraints.all, ..create }))
+    }
+
+    /// After `LIKE`, which follows so many written columns.
+    fn like(&mut self, place: usize) -> Result<Like> {
+        const OPTIONS: [&str; 10] = [
+            "all",
+            "defaults",
+            "constraints",
+            "indexes",
+            "comments",
+            "compression",
+            "generated",
+            "identity",
+            "statistics",
+            "storage",
+        ];
+        let mut like = Like { table: self.relation()?, place, has_defaults: false, has_checks: false, has_keys: false };
+        while let Some(verb) = self.one_of(&["including", "excluding"]) {
+            let option =
+                self.one_of(&OPTIONS).ok_or_else(|| self.unexpected("ALL, DEFAULTS, CONSTRAINTS or INDEXES"))?;
+            for (name, has) in [
+                ("defaults", &mut like.has_defaults),
+                ("constraints", &mut like.has_checks),
+                ("indexes", &mut like.has_keys),
+            ] {
+                if option == name || option == "all" {
+                    *has = verb == "including";
+                }
+            }
         }
-        let create = self.storage(Storage::default())?.of(table, if_not_exists)?;
-        Ok(Command::CreateTable(CreateTable { unenforced: constraints.written, ..create }))
+        Ok(like)
     }
 
     /// How the table is stored may be said before `AS`, or at the end where the query cannot take it for its own.
@@ -104,10 +138,9 @@ impl Reader<'_> {
             reader.word("only");
             reader.relation()
         })?;
-        // There are no sequences to restart, and no foreign keys to follow.
+        // There are no sequences to restart.
         _ = self.words(&["restart", "identity"]) || self.words(&["continue", "identity"]);
-        self.one_of(&["cascade", "restrict"]);
-        Ok(Command::Truncate(names))
+        Ok(Command::Truncate { names, cascade: self.one_of(&["cascade", "restrict"]) == Some("cascade") })
     }
 
     pub(super) fn table_column(&mut self, table: &mut Table, constraints: &mut Constraints) -> Result<()> {
@@ -129,64 +162,6 @@ impl Reader<'_> {
             }
         }
     }
-
-    /// Takes a constraint of the table, or of this column, if one comes next.
-    pub(super) fn constraint(&mut self, column: Option<&Name>, constraints: &mut Constraints) -> Result<bool> {
-        let is_named = self.word("constraint");
-        if is_named {
-            self.name()?;
-        }
-        let position = self.position();
-        let columns = |reader: &mut Self| match column {
-            Some(column) => Ok(vec![column.clone()]),
-            None => reader.enclosed(Self::name),
-        };
-        if self.words(&["primary", "key"]) {
-            constraints.primary_key.extend(columns(self)?);
-        } else if self.word("unique") {
-            columns(self)?;
-        } else if self.word("check") {
-            self.enclosed(Self::expr)?;
-        } else if self.words(&["foreign", "key"]) || self.at_word("references") {
-            columns(self)?;
-            self.references()?;
-        } else if is_named && column.is_none() {
-            return Err(self.unexpected("PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY"));
-        } else {
-            // A column's `NOT NULL` or `DEFAULT` may have a name too.
-            return Ok(is_named);
-        }
-        while [&["deferrable"][..], &["not", "deferrable"], &["initially", "deferred"], &["initially", "immediate"]]
-            .iter()
-            .any(|words| self.words(words))
-        {}
-        constraints.written.push(self.text_since(position).to_owned());
-        Ok(true)
-    }
-
-    fn references(&mut self) -> Result<()> {
-        self.expect_word("references")?;
-        self.read(|parser| parser.parse_object_name(false))?;
-        if *self.peek() == Token::LParen {
-            self.enclosed(Self::name)?;
-        }
-        _ = self.words(&["match", "simple"]) || self.words(&["match", "full"]);
-        while self.words(&["on", "delete"]) || self.words(&["on", "update"]) {
-            if !self.word("restrict") && !self.words(&["no", "action"]) {
-                let hint = "It would change other rows, and a foreign key does nothing here. Leave the action out.";
-                return Err(Error::unsupported("a foreign key's action").with_hint(hint).at(self.position()));
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Those that are accepted and not enforced.
-#[derive(Default)]
-pub(super) struct Constraints {
-    pub written: Vec<String>,
-    /// Its columns are `NOT NULL`, which is enforced.
-    pub primary_key: Vec<Name>,
 }
 
 /// The query for these columns of a relation, or for all.

@@ -49,6 +49,8 @@ pub struct Listed {
     pub id: i64,
     pub owner: i64,
     pub definition: Definition,
+    /// For each of a table's constraints, its id and that of an index.
+    pub constraint_ids: Vec<[i64; 2]>,
     /// Whether it is another analyst's capture, which comes after all else of its name.
     is_doubted: bool,
 }
@@ -103,7 +105,13 @@ impl Listing {
             .map(|(name, id)| (name.to_owned(), Schema { id, owner, is_scenario: false, entry: None }))
             .into();
         for (name, shape) in &DEFINITIONS.shapes {
-            let listed = |(id, _)| Listed { id, owner, definition: Definition::System(shape), is_doubted: false };
+            let listed = |(id, _)| Listed {
+                id,
+                owner,
+                definition: Definition::System(shape),
+                constraint_ids: vec![],
+                is_doubted: false,
+            };
             self.relations.extend(shape.oid.map(|oid| (name.clone(), listed(oid))));
         }
     }
@@ -113,7 +121,11 @@ impl Listing {
         let identity = if whole == entry.table.name { entry.id.0.to_string() } else { whole.to_owned() };
         let id = new_id(&mut self.taken_ids, "relation", &identity);
         let definition = Definition::Stored(entry.clone());
-        self.relations.insert(whole.to_owned(), Listed { id, owner, definition, is_doubted });
+        let names =
+            entry.constraints().into_iter().flat_map(|it| &it.own).map(|own| format!("{identity} {}", own.name));
+        let ids = |name: String| ["constraint", "index"].map(|kind| new_id(&mut self.taken_ids, kind, &name));
+        let constraint_ids = names.map(ids).collect();
+        self.relations.insert(whole.to_owned(), Listed { id, owner, definition, constraint_ids, is_doubted });
     }
 
     /// Each scenario has the captures that are found without a schema.

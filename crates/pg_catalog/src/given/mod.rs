@@ -1,6 +1,7 @@
 //! The rows of the tables in the schema `given`, from which `definitions.sql` makes the catalog, and the functions that need
 //! more than those rows.
 
+mod constraints;
 mod listing;
 mod relations;
 mod rights;
@@ -57,6 +58,7 @@ impl Given {
             "given.grants" => self.grants(),
             "given.relations" => relations::relations(self)?,
             "given.columns" => relations::columns(self.listing())?,
+            "given.constraints" => constraints::constraints(self.listing())?,
             "given.inputs" => relations::inputs(self.listing()),
             "given.types" => {
                 let columns = &DEFINITIONS.shapes[name].columns;

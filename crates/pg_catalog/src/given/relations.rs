@@ -4,8 +4,9 @@ use std::collections::HashMap;
 
 use exact::{Result, Type, Value};
 use language::{Kind, Mention, Rewritten, TableColumn, quote_relation};
-use tables::View;
+use tables::{Rule, View};
 
+use super::constraints::of_table;
 use super::listing::{Definition, Listed, Listing, schema_and_name};
 use crate::interpreter::{Row, push_row};
 use crate::types::{PgType, modifier_of, text};
@@ -32,6 +33,7 @@ pub fn relations(given: &super::Given) -> Result<Vec<Row>> {
         let of_kind = |kind| listed.entry().filter(|entry| entry.kind() == kind);
         let stored = listed.entry().into_iter().flat_map(|entry| &entry.relations);
         let comment = listed.entry().and_then(|entry| entry.annotations.comment.as_deref());
+        let has_children = listed.entry().and_then(|it| it.constraints()).is_some_and(|it| !it.children.is_empty());
         Ok(vec![
             Value::Int(listed.id),
             Value::Int(listing.schemas[schema].id),
@@ -51,9 +53,28 @@ pub fn relations(given: &super::Given) -> Result<Vec<Row>> {
                 .and_then(|entry| entry.view())
                 .map_or(Value::Null, |view| text(definition(view, &by_id) + ";")),
             given.acl(listed.entry().map(|entry| &**entry))?,
+            Value::Int(of_table(listed).filter(|(own, _)| matches!(own.rule, Rule::Check { .. })).count() as i64),
+            Value::Bool(of_table(listed).any(|(own, _)| own.key_kind().is_some())),
+            Value::Bool(has_children || of_table(listed).any(|(own, _)| own.parent().is_some())),
         ])
     };
-    listing.relations.iter().map(row).collect()
+    let mut rows: Vec<Row> = listing.relations.iter().map(row).collect::<Result<_>>()?;
+    for (whole, table) in &listing.relations {
+        for (key, [_, id]) in of_table(table).filter(|(own, _)| own.key_kind().is_some()) {
+            let schema = schema_and_name(whole).0;
+            let mut row =
+                vec![Value::Int(id), Value::Int(listing.schemas[schema].id), text(schema), text(&key.name), text("i")];
+            row.extend([table.owner, key.columns.len() as i64, 0, 0].map(Value::Int));
+            row.extend([
+                Value::Bool(listing.path.iter().any(|it| it == schema)),
+                Value::Null,
+                Value::Null,
+                Value::Null,
+            ]);
+            push_row(&mut rows, [row, vec![Value::Int(0), Value::Bool(false), Value::Bool(false)]].concat())?;
+        }
+    }
+    Ok(rows)
 }
 
 /// The stored relations with their whole names, by their entries' ids.

@@ -93,6 +93,21 @@ impl Compiler {
                     values: Rc::new(move |frame| array.ty.members_of(&array.value(frame)?)),
                 }
             }
+            // Its records are held as arrays of a member and its number.
+            ("_pg_expandarray", [array]) if array.ty.is_vector() => {
+                let array = array.clone();
+                let values = move |frame: &Frame| {
+                    let members = array.ty.members_of(&array.value(frame)?)?.into_iter().zip(1..);
+                    members.map(|(member, number)| array_of(&[member, Value::Int(number)], Type::Int4)).collect()
+                };
+                Set { ty: PgType::named("_int4"), values: Rc::new(values) }
+            }
+            // No table is a partition.
+            ("pg_partition_ancestors", [_]) => Set { ty: PgType::named("regclass"), values: Rc::new(|_| Ok(vec![])) },
+            ("generate_subscripts", [array, _]) if array.ty.is_vector() => {
+                let last = self.operator(self.call_named("array_length", inputs.to_vec())?, "-", one())?;
+                return self.set("generate_series", &[Scalar::constant(last.ty, Value::Int(0)), last]);
+            }
             ("generate_subscripts", [_, _]) => {
                 return self.set("generate_series", &[one(), self.call_named("array_upper", inputs.to_vec())?]);
             }

@@ -1,10 +1,10 @@
 //! Casts. Any that PostgreSQL has is also made without being asked for, since a client's query is known to run there.
 
-use exact::{Code, Error, Function, Result, Value};
+use exact::{Code, Error, Function, Result, Type, Value};
 use sqlparser::ast::DataType;
 
 use super::{Compiler, Frame, Scalar};
-use crate::types::{PgType, array_of, as_str, text};
+use crate::types::{PgType, array_of, as_str, joined, text};
 
 impl Compiler {
     /// A cast that the query writes out, with its length or its precision.
@@ -49,7 +49,10 @@ impl Compiler {
             }),
             "name" => respelt(value, language::truncated)?,
             "char" => respelt(value, |whole| &whole[..whole.ceil_char_boundary(1)])?,
-            _ if let Some(member) = to.member() => {
+            _ if to.is_vector() && from.member().is_some() => Scalar::strict(to, vec![value], move |values| {
+                joined(from.members_of(&values[0])?.iter().filter_map(|member| member.to_text(Type::Int8)), " ")
+            }),
+            _ if let Some(member) = to.member().filter(|_| !to.is_vector()) => {
                 let from = if from.member().is_some() { from } else { PgType::named("_text") };
                 let each = self.coerce(Scalar::column(from.member().expect("it is an array's"), 0), member)?;
                 Scalar::strict(to, vec![value], move |values| {
@@ -108,7 +111,7 @@ impl Compiler {
     pub(super) fn shown(&self, value: Scalar) -> Result<Scalar> {
         match value.ty {
             ty if ty.can_be_sent() => Ok(value),
-            ty => self.coerce_to(value, if ty.member().is_some() { "_text" } else { "text" }),
+            ty => self.coerce_to(value, if ty.member().is_some() && !ty.is_vector() { "_text" } else { "text" }),
         }
     }
 }

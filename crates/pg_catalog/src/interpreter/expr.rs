@@ -163,6 +163,17 @@ impl Compiler {
 
     /// `table.column[index]`, or `(array)[index]`.
     fn access(&self, root: &Expr, chain: &[AccessExpr], scope: &Scope) -> Result<Scalar> {
+        // The only records are those of `_pg_expandarray`.
+        if let [AccessExpr::Dot(Expr::Identifier(field))] = chain
+            && let Some(place) = ["x", "n"].iter().position(|name| *name == field.value)
+        {
+            let (record, ty) = (self.scalar(root, scope)?, PgType::named("_int4"));
+            if record.ty == ty {
+                let field =
+                    move |values: &[Value]| Ok(ty.members_of(&values[0])?.get(place).cloned().unwrap_or(Value::Null));
+                return Ok(Scalar::strict(PgType::named("int4"), vec![record], field));
+            }
+        }
         let (AccessExpr::Subscript(ast::Subscript::Index { index }), before) =
             chain.split_last().expect("it has a link")
         else {
@@ -178,7 +189,7 @@ impl Compiler {
         let ty = array.ty;
         let inputs = vec![array, self.coerce_to(self.scalar(index, scope)?, "int4")?];
         Ok(Scalar::strict(member_type(ty)?, inputs, move |values| {
-            let place = values[1].digits().and_then(|index| usize::try_from(index - 1).ok());
+            let place = values[1].digits().and_then(|index| usize::try_from(index - i128::from(!ty.is_vector())).ok());
             let members = ty.members_of(&values[0])?;
             Ok(place.and_then(|place| members.get(place)).cloned().unwrap_or(Value::Null))
         }))

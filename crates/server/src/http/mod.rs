@@ -88,7 +88,7 @@ impl From<Error> for Refusal {
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let Error { code, message, hint, position } = self.error;
+        let Error { code, message, hint, position, violation } = self.error;
         let status = match code.as_str() {
             // Any other status says that nothing happened, and proxies send a request again after 503.
             _ if self.has_committed => StatusCode::INTERNAL_SERVER_ERROR,
@@ -99,6 +99,9 @@ impl IntoResponse for Refusal {
             _ => StatusCode::BAD_REQUEST,
         };
         let mut error = json!({ "code": code.as_str(), "message": message, "hint": hint, "position": position });
+        if let Some(detail) = violation.and_then(|violation| violation.detail) {
+            error["detail"] = detail.into();
+        }
         if self.has_committed {
             error["committed_in_part"] = true.into();
         }

@@ -348,6 +348,11 @@ fn fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
         (b'C', error.code.as_str().to_owned()),
         (b'M', sendable(&error.message)),
     ];
+    if let Some(exact::Violation { table, constraint, detail }) = error.violation.as_deref() {
+        let (schema, table) = table.rsplit_once('.').unwrap_or(("public", table));
+        fields.extend(detail.as_deref().map(|detail| (b'D', sendable(detail))));
+        fields.extend([(b's', sendable(schema)), (b't', sendable(table)), (b'n', sendable(constraint))]);
+    }
     fields.extend(error.hint.as_deref().map(|hint| (b'H', sendable(hint))));
     fields.extend(error.position.map(|position| (b'P', position.to_string())));
     // Drivers prepare a statement again only if the error names the routine in which PostgreSQL raises it.

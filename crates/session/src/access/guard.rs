@@ -59,7 +59,8 @@ impl Guard {
 
     /// What to give in the error's place, if that might quote a row which the user may not read.
     pub async fn censored(&self, error: &Error) -> Option<Error> {
-        if !can_quote_rows(error.code) || self.sees_all().await {
+        // A violation has its values only if the user may read the tables that they come from.
+        if !can_quote_rows(error.code) || error.violation.is_some() || self.sees_all().await {
             return None;
         }
         let message = match error.code {

@@ -66,7 +66,7 @@ impl Check<'_> {
                 self.write(Privilege::Insert, table, "…", true).await
             }
             Command::Change(step) => self.change(step).await,
-            Command::Truncate(tables) => {
+            Command::Truncate { names: tables, .. } => {
                 for table in tables {
                     self.write(Privilege::Truncate, table, "…", true).await?;
                 }
@@ -96,13 +96,14 @@ impl Check<'_> {
             Command::CreateSchema { .. } => {
                 Err(refusal("create a schema").with_hint("One can make it for you: CREATE SCHEMA … AUTHORIZATION …."))
             }
-            // Whatever gives a relation a name asks `Call::admit_new`, and `annotate` checks each entry that it changes.
+            // Whatever gives a relation a name asks `Call::admit_new`, and the last two check each entry that they change.
             Command::CreateTable(_)
             | Command::CreateTableAs(_)
             | Command::CreateView(_)
             | Command::CreateCapture(_)
             | Command::CloneCapture(_)
             | Command::CreateScenario(_)
+            | Command::DropIndex(_)
             | Command::Annotate(_) => Ok(()),
             Command::Select { .. }
             | Command::Explore { .. }

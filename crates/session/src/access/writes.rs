@@ -27,7 +27,8 @@ impl Writes {
             | Command::CreateTableAs(_)
             | Command::AlterTable(_)
             | Command::Annotate(_)
-            | Command::Truncate(_) => Writes::Tables,
+            | Command::DropIndex(_)
+            | Command::Truncate { .. } => Writes::Tables,
             Command::CreateCapture(create) if create.explain => Writes::Nothing,
             Command::CreateCapture(_)
             | Command::CloneCapture(_)

@@ -172,16 +172,6 @@ async fn partitions_never_share_a_file() {
 }
 
 #[tokio::test]
-async fn of_a_primary_key_only_not_null_is_enforced() {
-    let node = Node::start().await;
-    let mut client = node.client();
-    let columns = "a int, b int UNIQUE CHECK (b > 0) REFERENCES u (b) ON DELETE RESTRICT, CONSTRAINT k PRIMARY KEY (a)";
-    client.run(&format!("CREATE TABLE t ({columns}); INSERT INTO t VALUES (1, 0), (1, 0)")).await;
-    assert_eq!(client.code("INSERT INTO t VALUES (NULL, 1)").await, "23502");
-    assert_eq!(client.code("CREATE TABLE v (a int REFERENCES t ON DELETE CASCADE)").await, "0A000");
-}
-
-#[tokio::test]
 async fn a_purge_that_is_done_in_part_says_so_and_shows_what_is_left() {
     let node = Node::start().await;
     let mut client = node.client();

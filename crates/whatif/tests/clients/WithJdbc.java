@@ -17,6 +17,13 @@ public class WithJdbc {
             expect(List.of("int4", "varchar", "numeric"), column(about.getColumns(null, "public", "plans", "%"), "TYPE_NAME"));
             expect(true, column(about.getSchemas(), "TABLE_SCHEM").contains("public"));
             expect(false, about.getImportedKeys(null, "public", "calls").next());
+            db.createStatement().execute("CREATE TABLE zones (land text, zone int, PRIMARY KEY (zone, land));"
+                + "CREATE TABLE masts (zone int, land text, FOREIGN KEY (zone, land) REFERENCES zones)");
+            expect(List.of("zone", "land"), column(about.getPrimaryKeys(null, "public", "zones"), "COLUMN_NAME"));
+            expect(List.of("zone", "land"), column(about.getIndexInfo(null, "public", "zones", true, true), "COLUMN_NAME"));
+            expect(List.of("zone", "land"), column(about.getImportedKeys(null, "public", "masts"), "PKCOLUMN_NAME"));
+            expect(List.of("zones_pkey", "zones_pkey"), column(about.getExportedKeys(null, "public", "zones"), "PK_NAME"));
+            db.createStatement().execute("DROP TABLE masts, zones");
             expect(true, column(about.getTypeInfo(), "TYPE_NAME").contains("numeric"));
 
             // A fetch size makes it use a portal, and from the fifth run on it prepares and asks for binary.

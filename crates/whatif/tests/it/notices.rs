@@ -97,12 +97,3 @@ fn neither_a_statements_question_nor_a_sweep_floods_the_client() {
     let swept = notices(connection, "WHAT IF (DELETE FROM t WHERE id = $k) SWEEP $k FROM 1 TO 300 STEP 1 TABLE c");
     assert_eq!(swept[10..], ["DELETE FROM t changes no row at further points too"]);
 }
-
-#[test]
-fn a_unique_index_says_that_it_is_not_enforced() {
-    let service = Service::start(WHATIF, 1).unwrap();
-    let connection = &mut service.connect(0).unwrap();
-    let of_a_column = notices(connection, "CREATE TABLE t (id integer UNIQUE)");
-    assert_eq!(of_a_column, ["UNIQUE is accepted, and not enforced"]);
-    assert_eq!(notices(connection, "CREATE UNIQUE INDEX IF NOT EXISTS i ON t (id)"), of_a_column);
-}
