@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1118 are mended, and 62 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1119 are mended, and 62 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -479,6 +479,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1118 are mended
 | [A scenario's `*` had the captured order of columns](scenario_star_has_the_old_order_of_columns.md) | A sweep with such a statement asks its points one by one, as after a rename. |
 | [A scenario's `*` kept a dropped last column](scenario_star_keeps_a_dropped_last_column.md) |  |
 | [After `ADD COLUMN`, a scenario's `*` left the new column out](scenario_star_leaves_out_an_added_column.md) | Such a statement gets `42703`, since the capture has no values for the column. |
+| [A scenario that broke a constraint got a figure](scenario_that_breaks_a_constraint_is_answered.md) | None for a table without constraints, or a statement that sets no constrained column. Scripts that declare constraints have to keep them, or say `NOT ENFORCED`. |
 | [A schedule goes on with a view's former meaning, once that is made again over a new column](schedule_misses_a_view_made_again_over_a_new_column.md) |  |
 | [A scheduled capture stayed stale after its table was renamed](scheduled_capture_stays_stale_after_a_rename.md) | A rename alone no longer makes any capture stale. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
@@ -1011,7 +1012,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1118 are mended
 | [Under `DMY`, a view is refused whose scenario sets a doubtful date by a subquery](day_first_session_cannot_read_a_view_whose_subquery_sets_a_date.md) | The same view with a literal is now refused too. Write `2026-01-04` in it. |
 | [Under `DMY`, a sweep over `'18-25'` is refused beside a view that casts a text to a date](day_first_session_refuses_a_sweep_over_bands_or_quoted_numbers.md) |  |
 | [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) |  |
-| [A dbt model with a unique index could not be built](dbt_model_with_a_unique_index_fails.md) | None. Like that constraint, it is not enforced. |
+| [A dbt model with a unique index could not be built](dbt_model_with_a_unique_index_fails.md) | That of [the constraint](../constraints.md). |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | One more listing before an error. |

@@ -102,8 +102,8 @@ impl Dice {
             11 => format!("boss = {boss} WHERE"),
             12 => format!("kind = {kind} WHERE"),
             13 => format!("rate = {rate}, id = id WHERE"),
-            14 => "rate = rate - 3 WHERE rate < 3 AND".into(),
-            _ => "rate = rate + 5 WHERE rate < 5 AND".into(),
+            14 => "rate = rate - 3 WHERE rate >= 0 AND rate < 3 AND".into(),
+            _ => "rate = rate + 5 WHERE rate >= 0 AND rate < 5 AND".into(),
         };
         Statement { sql: format!("UPDATE {table} SET {set} {condition}"), is_exact }
     }
