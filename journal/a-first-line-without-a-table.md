@@ -30,3 +30,10 @@ Sorted lists of names would pass `Preis,Rabatt` beside `Rabatt,Preis`, and lists
 ## Totals
 
 Words alone miss other languages, and sums alone miss totals of rounded figures, so either counts. A sum needs three rows above it, or two and an empty field: 1, 2 and 3 usually count.
+
+## What was tried
+
+The other options above were weighed, and not built. One wrong guess was built: a header's names were told from values by their inferred type, so `a;9,90` passed for a header, since `9,90` is text to `INFER`.
+
+One price list was saved in 72 ways, and loaded both by `INFER` and into a table. With `INFER`, each way in which numbers or dates became text drew the notice, and each title or other delimiter the error.
+Two still pass in silence. A spreadsheet's serial numbers for dates become integers, and a text keeps the space after a delimiter, as in PostgreSQL. The cost of the sums was not timed.

@@ -22,3 +22,5 @@ So a lever offered a plan that no figure knew, and a file could differ from the 
 
 An export needs more than a version, since a scenario may read a table that the capture does not. So it is asked in one request with its view, and the view is redrawn from that.
 Fetching the file with every answer would have made each move of a lever cost an export.
+
+The other options on this page were weighed by reading the code, and none was timed.
