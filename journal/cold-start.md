@@ -19,9 +19,7 @@ of members yet. Then all voters must be there, and the learners too, since one m
 Only a bare quorum is started, the best log among them, so no election can pass that log by. A voter without room cannot start, but it shows
 that M is the last. A write has four voters, so one such log may be passed by, and not two.
 
-Three voters that have all restarted could never pass, so all of them together are believed. So is a lone one, unless the cluster was founded
-with three or more: it is then in the midst of a founding or a recovery. Two are believed if a third node answers. We first
-refused them, and a rolling restart of three nodes then stopped for good, while one voter was being replaced. Before the first map nothing has been written, so a voter on which all founders
+Three voters that have all restarted can never pass: [see below](#small-clusters). Before the first map nothing has been written, so a voter on which all founders
 have called, none of them knowing a cluster's id, [needs no other proof](bugs/interrupted_founding_waits_for_an_operator.md).
 
 ## What witnesses cannot prove
@@ -55,7 +53,7 @@ Version 0.2.3 went on by itself in all of those.
 
 `voters/histories.rs` runs the real `who_resumes` on every cold start after every history of one write and up to three changes of voters
 (two, on seven nodes), from three voters or five. Nodes drop out after any step, any are silent or wiped, any two go back to any step, lists of members may be a step
-behind their logs, and no node has a mark. No cold start that lacks the write resumes, but for those of three voters under "What stays".
+behind their logs, and no node has a mark. No cold start that lacks the write resumes.
 In one run a bare quorum could write, and that held too, for 5,641,673 such starts. Lists that are two steps behind on every node are not covered.
 
 The model refuted the first draft, which did not always ask for M's index. It missed the tester's two cases, since it told the rule of every node.
@@ -65,10 +63,25 @@ was out of date. Now that voters wait for long, three old logs and the best coul
 other unless a mark had been saved. The fourth now starts only if a quorum runs and a log does have a later change.
 Or else the best log has [a removal that etcd does not know to be committed](bugs/power_cut_after_a_voters_removal_stops_the_catalog.md), and a second log reaches it.
 
+## Small clusters
+
+Until 0.5, three voters or fewer were believed if all were there. But images from before the cluster grew have the same bytes as after an ordinary restart, and [started an old catalog](bugs/three_old_images_start_an_old_catalog.md).
+So were four, while a removal was in a log and in no list. Only an operator's word closes that. The question was what the word should do.
+
+| Option | Why, or why not |
+|---|---|
+| Let the voters resume as they are | Quick, and keeps three logs. But the word is now routine, and will one day be given on images. The two histories then share an epoch, and the one with the later mark wins unasked. Not built. |
+| Recover as after a loss | Chosen. It is the one mechanism, and raises the epoch, so a node that knows better stops both sides until the operator chooses. |
+
+With every log there, nothing can be forgotten, so the recovery does not wait its 20 s. The other voters' logs are then known to be within the chosen one, and only the latest is set aside. Otherwise each cold start would leave two more for ever.
+
+`cluster up` may give the word only if it knows every node that the cluster has had. Its description does not tell: a node can be added by hand, and the images be older than that. So nodes sign a roll in its credentials, which lie outside their folders.
+It also does not raise the epoch that the nodes hold the catalog to. So a node that has seen more still refuses, where an operator would have been told that changes are lost.
+
+A rolling restart had relied on the exception. A node served before its voter had returned, so the next restart made two of three blind. Now, among fewer than five voters, a node serves only once its voter is back.
+
 ## What stays
 
-Images from when the cluster had three voters or fewer. If two of the three are put back, the third has been down since, and no later node is heard,
-they have the same bytes as after an ordinary restart. So has the image of a lone voter. Only an operator's step at every cold start of a small
-cluster would close that. They stop when any node that knows better is heard. Take new backups when a cluster has grown.
+Three or more old images among five voters that are all there, if the others have been down since and no later node is heard. That has the same bytes as a power cut, and is more than the two faults that are promised.
 
 `whatif cluster recover` cannot tell an old image either. It says that nothing is lost *unless* disks were put back from backups.

@@ -19,5 +19,21 @@ A held manifest of which no node has a copy stops all collection, as a named one
 
 No parting is stored. A new controller finds the voter silent anew, and so also keeps what has been named since.
 
-**What goes first.** A cluster cannot tell a cut from a death, and two promises hold beside a dead voter. A `PURGE` erases, and a drop makes room on full disks. So a purge lets go of all that is kept by then, [but for other tables' versions](bugs/purge_on_a_given_up_side_frees_other_tables_files.md), and nothing is kept
-while half of the nodes have under 1 GiB to spare, or too few have that for a write's copies. To keep the files then would break those promises after any single loss, for the sake of a recovery that the manual warns against.
+**Nothing overrides it.** At first a purge let go of what was kept, but for other tables' versions, and nothing was kept on short disks. We held that a purge must erase, and a drop make room, beside any dead voter.
+[That lost data](bugs/given_up_side_frees_files_to_erase_or_make_room.md), and took a transaction that listed the spared versions anew (4a2a38dc). But the operator has one command that settles it, `cluster retire`. So now the purge gives `WI004`, and the disk stays full.
+
+## When a purge is done
+
+| It gives `WI004` | Why, or why not |
+|---|---|
+| If something that is kept may have the rows | Not built. A dropped table may be a copy, and a new controller keeps more than the last, so the verdict could turn false afterwards. |
+| While a voter is silent | Not built. A dead node without a vote has the rows too, and may be retired a minute later. Nor can a user tell which nodes vote. |
+| Unless every member has said in a heartbeat that it has seen the purge | Chosen. It also covers a voter that dies just after the commit, which the map has as up for seven more seconds. |
+
+## The recovered side
+
+A log that lagged lacks some acknowledged changes. Their files were garbage to the recovered catalog, though the other side names them and may be the one that is kept. No manifest of the recovered catalog lists them, so the controller cannot hold them.
+Nor does a file's number tell, since the recovered catalog gives the same numbers out again. So each node keeps what that catalog did not account for when its process first saw it, until the controller notes that every member is back or retired.
+To collect nothing meanwhile would be simpler, and has no bound.
+
+The first draft did so after every recovery. The promise check refuted that (seed 940024): beside two dead members, a recovery that had lost nothing left 74 files of garbage with fewer than three copies, neither repaired nor collected. Such a recovery now says so in the catalog, and nothing is kept for it.

@@ -9,7 +9,7 @@ from lab import *
 with Cluster(n=3) as c:
     must(c.connect(), "CREATE TABLE t AS SELECT 1 AS a"), c.whole()
     c.kill(0, 1, 2, sig=signal.SIGTERM), c.back_up(0, ".backup")
-    c.start(0, 1, 2), c.wait(0, 1, 2), c.whole()
+    c.cold_start(0, 1, 2), c.wait(0, 1, 2), c.whole()
     def seen(): return open(c.data(1) + "/seen", "rb").read()
     time.sleep(3)
     before, end = seen(), time.time() + 60

@@ -20,7 +20,7 @@ with Cluster("original", 3) as c:
     for i in NODES: c.back_up(i, ".backup"), os.rename(c.data(i) + ".backup", drill.data(i))
     # As the folder of an older version.
     with suppress(FileNotFoundError): os.remove(drill.data(2) + "/voter/home")
-    c.start(*NODES), c.wait(*NODES), c.whole()
+    c.cold_start(*NODES), c.wait(*NODES), c.whole()
     drill.start(*NODES)
     has_joined = any([drill.wait(i, within=4) for i in NODES])
     if not has_joined:

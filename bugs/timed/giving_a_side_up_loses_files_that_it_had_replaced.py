@@ -35,7 +35,8 @@ def must(node, text):
     while str(got := c.sql(node, f"SET unreachable_timeout = '60s'; {text}"))[6:11] in ("WI002", "53000"):
         assert time.time() < end, got
         time.sleep(0.5)
-    assert not lab.failed(got), got
+    # Beside the other side's silent nodes, a purge cannot be done.
+    assert not lab.failed(got) or (text.startswith("PURGE") and got.startswith("ERROR WI004")), got
     return got
 
 

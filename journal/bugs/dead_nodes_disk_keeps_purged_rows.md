@@ -1,6 +1,6 @@
 # `PURGE` succeeds though a node that was retired while dead still has the rows
 
-State: open
+State: mended
 Class: security
 Found by: a second reader
 
@@ -8,10 +8,9 @@ Found by: a second reader
 
 **Cause.** No process has that disk.
 
-**Fix.** None can erase it. Nor can the catalog learn that a disk has been emptied, so a purge that told of it would fail for ever, unless an operator could vouch for the disk.
+**Fix.** None can erase it, so the purge says so. The order to retire lists the node's disk as unerased, until the node has emptied it or an operator runs `whatif cluster vouch`. Meanwhile a purge gives `WI004`.
+It does so too while any node is away, since a purge that came just before the order would otherwise have succeeded (`cluster/src/control/erasure.rs`).
 
-**Way round.** Empty that node's folder.
+**Test.** `cluster/src/simulation/erasing.rs`, and `a_purge_says_which_disks…` in `whatif/tests/it/erasure.rs`.
 
-**Test.** `bugs/open/security/dead_nodes_disk_keeps_purged_rows.py`.
-
-**Cost.** None.
+**Cost.** A purge has every node send two heartbeats. On a large cluster it succeeds only when all dead nodes have been retired and vouched for.

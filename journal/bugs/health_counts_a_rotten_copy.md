@@ -1,6 +1,6 @@
 # `whatif.health` counts a rotten copy until something reads it
 
-State: open
+State: mended
 Class: wrong
 Found by: the promise check, with its first episode of rot
 
@@ -8,17 +8,11 @@ Found by: the promise check, with its first episode of rot
 
 **Cause.** Rot leaves no trace. The scrub reads 8 MB a second, and rests ten minutes before each pass (`cluster/src/replication/repair.rs`).
 
-**Fix.** None is possible. Take two runs that differ only in that a bit flips after a copy was last read. No call of the node's returns anything else in the
-second until it reads that block again, so health gives one answer in both. If that is 0 it is wrong in the second, and otherwise in the first. That holds however late
-the last read is, also if health itself makes it. One can only shorten the time:
+**Fix.** No program can tell of rot before it reads the block, so health cannot be right at every instant. What was wrong is that the time had no bound. The scrub kept no place, so restarts could keep it from the last files, and it could be served from the kernel's cache.
+Now a file counts only within a stated period of being written, first read or scrubbed: seven days, or `--verified-within-s`. Whoever asks about an older one has it read again. The scrub reads from the disk, saves its place every minute, and goes fast enough for a pass in a quarter of the period (`cluster/src/replication/scrub.rs`).
 
-| Way | Why not |
-|---|---|
-| Health reads every copy | A terabyte takes over half an hour at 500 MB a second. A node has 2 s to answer, and metrics ask every 5 s. |
-| Health reads what it can in those 2 s | The script's one small table would pass, and no store of a real size. |
-| Count only copies that were read lately | `under_replicated` would never be 0 on a large store, which is as wrong. |
-| Scrub without rest | A pass over a terabyte takes 35 hours, of which the rest is ten minutes. |
+We had rejected this, since `under_replicated` would never be 0 on a large store. That holds only for a period that is shorter than a pass.
 
-**Test.** `bugs/open/wrong/health_counts_a_rotten_copy.py`.
+**Test.** `a_file_counts_only_within_the_period…` in `store/tests/it.rs`, `scrubbing_reaches_the_last_file…` in `cluster/src/simulation/bad_files.rs`, and `bugs/mended/health_counts_a_rotten_copy.py`. That script now gives its nodes a period of 10 s, and waits its 20 s as before.
 
-**Cost.** None.
+**Cost.** A store of over 1.2 TB is scrubbed at more than 8 MB a second. Within the period, a rotten copy still counts.

@@ -8,9 +8,8 @@ Found by: the author of [the fix](giving_a_side_up_loses_files_that_it_had_repla
 
 **Cause.** A purge freed all that is [kept for a silent voter](../files-for-a-silent-voter.md).
 
-**Fix.** While a node is not up, a purge spares the older versions of other tables that still exist. It lists them anew in the transaction that frees the rest, so whatever it has not judged goes as before.
-[Some files still go](given_up_side_frees_files_to_erase_or_make_room.md).
+**Fix.** At first a purge spared the older versions of other tables that still existed. Now it [frees nothing that is kept](given_up_side_frees_files_to_erase_or_make_room.md).
 
-**Test.** `what_a_purge_spares…` in `cluster/src/simulation/keeping.rs`, and `bugs/timed/purge_on_a_given_up_side_frees_other_tables_files.py`.
+**Test.** `what_had_a_name_when_a_voter_fell_silent…` in `cluster/src/simulation/keeping.rs`, and `bugs/timed/purge_on_a_given_up_side_frees_other_tables_files.py`.
 
-**Cost.** A purge reads all entries twice more. Beside a dead voter, it no longer frees the space of other tables' older versions.
+**Cost.** Beside a dead voter, a purge no longer frees the space of other tables' older versions.

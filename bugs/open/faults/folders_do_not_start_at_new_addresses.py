@@ -26,6 +26,6 @@ with lab.Cluster(n=3, flags=["--memory-mib", "512"]) as cluster:
         subprocess.run([lab.WHATIF, "cluster", "recover", "--via", cluster.peer(0), "--credentials", f"{cluster.dir}/credentials"])
         cluster.wait(0, 1, 2, within=10)
     if (moved := rows()) != [(1,)]:
-        move(old_port)
+        move(old_port), cluster.order("recover")
         assert cluster.wait(0, 1, 2) and rows() == [(1,)], "nor does it start at its old addresses any more"
 lab.verdict(moved != [(1,)], f"every disk is whole: {moved}")

@@ -1,6 +1,6 @@
 //! A lone node or a cluster of real processes in a temporary folder, and the faults that can be done to them.
 //!
-//! It relies only on what is documented: `whatif node`, `whatif cluster up` and `cluster.json`.
+//! It relies only on what is documented: `whatif node`, `whatif cluster up`, `cluster.json` and `whatif cluster recover`.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
@@ -8,6 +8,7 @@ use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -28,6 +29,8 @@ const PORTS: std::ops::Range<u16> = 10_000..20_000;
 const PORTS_A_NODE: usize = 8;
 const MAX_PORT_DRAWS: usize = 200;
 const LOG_LINES_SHOWN: usize = 30;
+/// What a voter logs after the cold start of a small cluster of which no log is missing, before the node to ask.
+const COLD_START: &str = "nothing is lost when you run `whatif cluster recover --via ";
 
 #[derive(Deserialize)]
 struct Node {
@@ -45,6 +48,8 @@ pub struct Service {
     nodes: Vec<Node>,
     folder: TempDir,
     _ports: Vec<UdpSocket>,
+    /// How long the log was at the last recovery.
+    heeded_bytes: Mutex<usize>,
 }
 
 impl Service {
@@ -60,6 +65,7 @@ impl Service {
         let mut service = Service {
             nodes: Vec::new(),
             _ports,
+            heeded_bytes: Mutex::default(),
             folder: tempfile::Builder::new().prefix("whatif-").tempdir_in(parent)?,
         };
         let data = service.folder().join("data");
@@ -86,7 +92,12 @@ impl Service {
             let value = |flag| command.iter().skip_while(|word| *word != flag).nth(1).cloned().context(flag);
             Ok(Node { sql: value("--sql")?, data: value("--data")?.into(), command, pid: None, child: None })
         };
-        Ok(Service { nodes: commands.into_iter().map(node).collect::<Result<_>>()?, folder, _ports: vec![] })
+        Ok(Service {
+            nodes: commands.into_iter().map(node).collect::<Result<_>>()?,
+            folder,
+            _ports: vec![],
+            heeded_bytes: Mutex::default(),
+        })
     }
 
     pub fn node_count(&self) -> usize {
@@ -107,16 +118,35 @@ impl Service {
         &self.nodes[node].data
     }
 
-    /// Connects as the administrator, waiting for a node that is still starting.
+    /// Connects as the administrator, waiting for a node that is still starting. It is the operator of a cold start.
     pub fn connect(&self, node: usize) -> Result<Connection> {
         let deadline = Instant::now() + START_TIMEOUT;
         loop {
             match Connection::open(&self.nodes[node].sql, &Login::default(), CONNECT_TIMEOUT) {
                 Ok(connection) => return Ok(connection),
                 Err(error) if Instant::now() > deadline => bail!("node {node}: {error:#}\n{}", self.log_tail()),
-                Err(_) => std::thread::sleep(POLL),
+                Err(_) => self.attend()?,
             }
         }
+    }
+
+    /// Waits a moment, or recovers a catalog of few voters that have restarted, if a log asks for that. It heeds no other request.
+    pub fn attend(&self) -> Result<()> {
+        std::thread::sleep(POLL);
+        let mut heeded_bytes = self.heeded_bytes.lock().expect("no recovery panics");
+        let log = self.log();
+        let Some((_, rest)) = log.get(*heeded_bytes..).and_then(|news| news.split_once(COLD_START)) else {
+            return Ok(());
+        };
+        let Some((via, _)) = rest.split_once(' ') else { return Ok(()) };
+        let command = &self.nodes[0].command;
+        let program = command.iter().take_while(|word| *word != "node").last().context("a command has no program")?;
+        let credentials = command.iter().skip_while(|word| *word != "--credentials").take(2);
+        let mut recover = self.logged(Command::new(program))?;
+        let status = recover.args(["cluster", "recover", "--via", via]).args(credentials).status()?;
+        *heeded_bytes = self.log().len();
+        ensure!(status.success(), "`whatif cluster recover` failed:\n{}", self.log_tail());
+        Ok(())
     }
 
     /// `kill -9` of the node and all that it runs. Its disk stays.
@@ -228,7 +258,7 @@ impl Service {
         let deadline = Instant::now() + START_TIMEOUT;
         while ask_for_tls(&self.nodes[node].sql).is_err() {
             ensure!(Instant::now() < deadline, "node {node} does not listen:\n{}", self.log_tail());
-            std::thread::sleep(POLL);
+            self.attend()?;
         }
         Ok(())
     }

@@ -17,8 +17,8 @@ use crate::commit::pending::{InterruptedWrite, Pending};
 use crate::commit::write::Write;
 use crate::config::Config;
 use crate::context::{RETRY_AFTER, UNREACHABLE_TIMEOUT};
+use crate::control::erasure::{self, Unreached};
 use crate::control::health::NodeStatus;
-use crate::control::parting;
 use crate::control::{fitness, retirement};
 use crate::disk::blocking;
 use crate::file::SegmentFile;
@@ -28,6 +28,7 @@ use crate::gather::task::{Handler, Task};
 use crate::machine::Machine;
 use crate::node::Node;
 use crate::placement::{Member, losses_survived, voters_for_a_change};
+use crate::replication::given_up::renounce;
 use crate::transport::grpc;
 use crate::transport::latency::{LatencyClass, PingTimeout};
 use crate::transport::message::Health;
@@ -271,7 +272,7 @@ impl Cluster {
 
     /// Before [`Cluster::leave`], a retired node removes its files, as far as others have them.
     pub async fn empty_store(&self) {
-        retirement::empty_store(&self.node.repair).await;
+        retirement::empty_store(&self.node.repair, &self.node.catalog).await;
     }
 
     /// After [`Cluster::close`], a retired node waits to be struck off the map. Until then, whatever starts at its
@@ -557,10 +558,14 @@ impl Cluster {
         self.machine.store.lend_reserve(lends);
     }
 
-    /// Has the nodes delete the files of the writes that a recovery has given up, and those that are kept for a member which is away.
-    /// Of those, the manifests that `spares` picks may stay.
-    pub async fn renounce_given_up_files(&self, spares: impl Fn(&Snapshot) -> bool) -> Result<()> {
-        self.timed(Box::pin(parting::let_go(&self.node.catalog, &self.node.manifests, spares))).await
+    /// Has the nodes delete the files of the writes that a recovery has given up, once no member may be on its other side.
+    pub async fn renounce_given_up_files(&self) -> Result<()> {
+        self.timed(renounce(&self.node.catalog)).await
+    }
+
+    /// The nodes for whose sake, or on whose disks, something may stay that has been replaced or dropped before the call.
+    pub async fn unreached_disks(&self) -> Result<Unreached> {
+        self.timed(Box::pin(erasure::unreached(&self.node.catalog, &self.node.peers))).await
     }
 
     /// A blocking `std::io::Write` for a segment to be staged.

@@ -8,6 +8,9 @@ use tokio::sync::watch;
 /// Fewer founders wait for `whatif cluster init`, since two lost disks look just like a first start.
 pub const FOUNDERS_WITHOUT_INIT_MIN: usize = 3;
 
+/// The default of [`Config::verified_within`].
+pub const VERIFIED_WITHIN: Duration = Duration::from_secs(7 * 24 * 3600);
+
 /// What a node is started with.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -17,6 +20,8 @@ pub struct Config {
     pub shards: Option<u32>,
     /// How long to wait for a shard or the catalog.
     pub unreachable_timeout: Duration,
+    /// A file counts as a copy only if it was written or read whole so lately.
+    pub verified_within: Duration,
     /// Shown in the list of nodes: where clients reach this one.
     pub label: String,
     /// Without it the node runs alone, on an embedded catalog, and opens no port.
@@ -33,6 +38,7 @@ impl Config {
             data: data.into(),
             shards: None,
             unreachable_timeout,
+            verified_within: VERIFIED_WITHIN,
             label: String::new(),
             peering: None,
             advice: watch::Sender::default(),

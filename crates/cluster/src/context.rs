@@ -43,6 +43,8 @@ pub(crate) struct Settings {
     pub shard_count: u32,
     pub founding: Arc<Founding>,
     pub unreachable_timeout: Duration,
+    /// See [`crate::Config::verified_within`].
+    pub verified_within: Duration,
     /// The processor time that the node has used so far, for each of its cores.
     pub busy_for: Arc<dyn Fn() -> Duration + Send + Sync>,
     /// The time since boot and since 1970, which go on while the machine is suspended.

@@ -96,7 +96,7 @@ impl Machine {
         }
         let store = data.join(STORE_FOLDER);
         let locks = Mutex::new([lock].into_iter().chain(lock_store(&store).await?).collect());
-        let store = Store::open(&store)?;
+        let store = Store::open_trusting(&store, config.verified_within)?;
         let stop = CancellationToken::new();
         let bulk_connections = connections.for_bulk();
         let mut machine = Machine {
@@ -160,6 +160,7 @@ impl Machine {
         if config.peering.is_some() {
             node.context.spawn(watch_for_limping(node.catalog.clone(), node.peers.clone(), node.links.clone()));
         }
+        OptionFuture::from(machine.voter.as_deref().map(Voter::await_return)).await;
         let _ = timeout(FIRST_PASS_WAIT, node.repair.begun.cancelled()).await;
         match node.catalog.view().map.node_count() {
             1 => tracing::info!("this node runs alone and keeps one copy: the loss of its disk is not survived"),
@@ -252,6 +253,7 @@ pub(crate) fn settings(config: &Config) -> Result<Settings> {
         folder: Arc::new(config.data.clone()),
         cluster: Arc::default(),
         unreachable_timeout: config.unreachable_timeout,
+        verified_within: config.verified_within,
         busy_for: Arc::new(busy_for),
         other_clocks: Arc::new(other_clocks),
         founders,

@@ -26,8 +26,8 @@ use crate::control::controller::stand_for_controller;
 use crate::control::health::Monitor;
 use crate::control::links::Links;
 use crate::control::lookout::Lookout;
-use crate::control::retirement;
 use crate::control::watchdog::Watchdog;
+use crate::control::{erasure, retirement};
 use crate::disk::Disk;
 use crate::disk::pulse::Pulse;
 use crate::gather::gatherer::Gatherer;
@@ -147,7 +147,7 @@ impl Node {
             tracing::warn!("this node was retired while it was away; it stops once others have all that it has");
             self.context.spawn(self.repair.clone().keep_copies());
             self.retired().await;
-            retirement::empty_store(&self.repair).await;
+            retirement::empty_store(&self.repair, &self.catalog).await;
             return Err(retirement::retired());
         }
         self.context.spawn(retirement::keep_remembering_member(self.context.clone()));
@@ -221,6 +221,8 @@ impl Node {
             Request::Health => Reply::Health(self.monitor.health().await?),
             Request::IncompleteNames => Reply::Incomplete(self.monitor.incomplete_names().await?),
             Request::SharedHealth => Reply::Health(self.monitor.shared_health().await?),
+            Request::CatchUp(revision) => erasure::catch_up(&self.catalog, revision).await.map(|()| Reply::Done)?,
+            Request::Erased(address) => erasure::vouch(&self.catalog, &address).await.map(|()| Reply::Done)?,
             Request::Retire(address) => retirement::retire(&self.catalog, &address).await.map(|()| Reply::Done)?,
         })
     }

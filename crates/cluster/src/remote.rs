@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::RETRY_AFTER;
 use crate::etcd::forwarding::{leave_address, whereabouts};
-use crate::etcd::recover::{RECOVER_METHOD, Recovered};
+use crate::etcd::recover::{RECOVER_METHOD, RECOVER_UNATTENDED_METHOD, Recovered};
 use crate::founding::{INIT_METHOD, Initialised};
 use crate::transport::credentials::Tls;
 use crate::transport::grpc::Connections;
@@ -58,13 +58,38 @@ impl Remote {
     /// Has the catalog go on from the best log that is left, or as it is if it runs. See `etcd::recover`. If there are two
     /// catalogs, `given_up` has a node of each that is not wanted.
     pub async fn recover(&self, given_up: Vec<String>) -> Result<Recovered> {
+        self.await_listening().await;
         self.connections.invoke(&self.address, RECOVER_METHOD, given_up).await?
+    }
+
+    /// The same for one who has started every node that the cluster has had, but for the retired ones. It waits until the catalog
+    /// runs, or until all of those answer and no voter's log is missing.
+    pub async fn recover_unattended(&self, all_nodes: Vec<String>) -> Result<Recovered> {
+        self.await_listening().await;
+        self.connections.invoke(&self.address, RECOVER_UNATTENDED_METHOD, all_nodes).await?
+    }
+
+    async fn await_listening(&self) {
+        let listening = async {
+            while let Err(Error::Unreachable(_)) = self.connections.call_anyone(&self.address, Request::Ping).await {
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        _ = timeout(LISTENS_WITHIN, listening).await;
     }
 
     /// The names with a file that no node which is up has.
     pub async fn incomplete_names(&self) -> Result<Incomplete> {
         match self.connections.call_anyone(&self.address, Request::IncompleteNames).await? {
             Reply::Incomplete(names) => Ok(names),
+            other => Err(other.into_error(&self.address)),
+        }
+    }
+
+    /// Says that the disk of the node which was retired at `address` is erased, so that no purge waits for it.
+    pub async fn vouch(&self, address: &str) -> Result<()> {
+        match self.connections.call_anyone(&self.address, Request::Erased(address.into())).await? {
+            Reply::Done => Ok(()),
             other => Err(other.into_error(&self.address)),
         }
     }

@@ -1,10 +1,11 @@
 //! Who gets in.
 //!
-//! A node whose listeners are all on loopback lets the administrator `whatif` in without a password. Everybody else,
-//! everywhere, needs one; and off loopback it travels only inside TLS.
+//! A node whose listeners are all on loopback lets the administrator `whatif` in without a password, until one is set.
+//! Everybody else, everywhere, needs one; and off loopback it travels only inside TLS.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cluster::Cluster;
 use exact::Result;
@@ -19,6 +20,8 @@ use crate::verifier::Verifier;
 
 /// The only database.
 pub const DATABASE: &str = "whatif";
+/// How long the catalog is waited for, before a client without a password is let in to wait for it by itself.
+const CHECKED_WITHIN: Duration = Duration::from_millis(200);
 
 /// A client's socket, with TLS or without.
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
@@ -79,9 +82,17 @@ impl Access {
         self.is_loopback
     }
 
-    /// The user, if they need no password.
-    pub(crate) fn trusted(&self, name: &str) -> Option<Identity> {
-        (self.is_loopback && name == ADMINISTRATOR).then(Identity::administrator)
+    /// The user, if they need no password. A node that is out of touch goes by what it last heard, and such a session can do
+    /// nothing until the catalog has confirmed that.
+    pub(crate) async fn trusted(&self, cluster: &Cluster, name: &str) -> Option<Identity> {
+        if !self.is_loopback || name != ADMINISTRATOR || self.first_password.is_some() || users::is_known(cluster, name)
+        {
+            return None;
+        }
+        match users::find(&cluster.with_timeout(CHECKED_WITHIN), name).await {
+            Ok(account) => account.is_none().then(Identity::administrator),
+            Err(_) => Some(Identity { is_unconfirmed: true, ..Identity::administrator() }),
+        }
     }
 
     /// What a user must prove. For a name that has no account, it is something that nobody can.

@@ -219,7 +219,11 @@ impl Conversation {
     pub async fn admit(&mut self, entry: &Entry, statement: &Statement) -> Result<()> {
         Log::check_is_read()?;
         entry.await_record(statement, self.session.user().role).await?;
-        self.renew_rights().await?;
+        // So that it can say how long to wait for the catalog.
+        let is_setting = matches!(statement.command, Command::Set { .. });
+        if !(is_setting && self.backend.identity.lock().is_unconfirmed) {
+            self.renew_rights().await?;
+        }
         self.check_may_go_on().await
     }
 

@@ -7,7 +7,7 @@
 //! | To learn how | Read |
 //! |---|---|
 //! | a socket becomes a client | `server`, `lobby`, then `wire/startup` or `http/sign_in` |
-//! | passwords are kept and checked | `users`, `verifier`, `access`, `throttle` |
+//! | passwords are kept and checked | `users`, `verifier`, `access`, `throttle`, `reset` |
 //! | a statement is run and recorded | `conversation`, `audit`, `log` |
 //! | sessions are seen and stopped from any node | `backend`, `activity` |
 //! | tools learn what tables there are | `introspection`, and the crate `pg_catalog` |
@@ -24,6 +24,7 @@ mod lobby;
 mod log;
 mod memberships;
 mod quota;
+mod reset;
 mod server;
 mod throttle;
 mod upkeep;
@@ -34,6 +35,7 @@ mod wire;
 pub use access::{Access, Tls};
 pub use limits::CONNECTIONS_DEFAULT;
 pub use log::Log;
+pub use reset::{request_reset, take_resets};
 pub use server::{Options, Server};
 pub use users::administrator;
 pub use wire::turn_away;

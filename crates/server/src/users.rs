@@ -40,6 +40,8 @@ pub struct Account {
 pub struct Identity {
     pub user: User,
     pub quotas: Quotas,
+    /// Whether it came in without a password while its node could not tell that the administrator has none.
+    pub is_unconfirmed: bool,
 }
 
 impl Account {
@@ -53,7 +55,7 @@ impl Account {
     pub fn identity(&self, name: &str) -> Identity {
         let role = if self.is_administrator { Role::Administrator } else { Role::Analyst };
         let user = built_in(name).unwrap_or_else(|| User { id: self.id, ..User::new(name, role) });
-        Identity { user, quotas: self.quotas.clone() }
+        Identity { user, quotas: self.quotas.clone(), is_unconfirmed: false }
     }
 
     fn decode(name: &str, bytes: &[u8]) -> Result<Account> {
@@ -92,18 +94,20 @@ impl Account {
 impl Identity {
     /// That of the user that every cluster has.
     pub fn administrator() -> Identity {
-        Identity { user: administrator(), quotas: Quotas::default() }
+        Identity { user: administrator(), quotas: Quotas::default(), is_unconfirmed: false }
     }
 
     /// The same user's, as the catalog has it now; or nothing if the user may no longer sign in. Usually no I/O.
     pub async fn renewed(&self, cluster: &Cluster) -> Result<Option<Identity>> {
         let name = &self.user.name;
-        if name == ADMINISTRATOR {
+        if self.is_unconfirmed {
+            return Ok(find(cluster, name).await?.is_none().then(Identity::administrator));
+        } else if name == ADMINISTRATOR {
             return Ok(Some(self.clone()));
         }
         let account = find(cluster, name).await?.filter(|account| account.id == self.user.id && account.can_sign_in);
         let Some(account) = account else { return Ok(None) };
-        Ok(Some(Identity { user: account.user(cluster, name).await?, quotas: account.quotas }))
+        Ok(Some(Identity { user: account.user(cluster, name).await?, quotas: account.quotas, is_unconfirmed: false }))
     }
 }
 
@@ -147,6 +151,18 @@ pub fn built_in(name: &str) -> Option<User> {
 pub async fn find(cluster: &Cluster, name: &str) -> Result<Option<Account>> {
     let stored = cluster.value(&format!("{KEY_PREFIX}{name}")).await.map_err(from_cluster)?;
     stored.map(|bytes| Account::decode(name, &bytes)).transpose()
+}
+
+/// Whether this node has heard of an account of this name. No I/O.
+pub fn is_known(cluster: &Cluster, name: &str) -> bool {
+    cluster.known_value(&format!("{KEY_PREFIX}{name}")).is_some()
+}
+
+/// Gives the administrator a password, on nobody's rights.
+pub async fn reset_administrator(cluster: &Cluster, verifier: Verifier) -> Result<()> {
+    let account = Account::new(true, verifier).encoded()?;
+    let key = format!("{KEY_PREFIX}{ADMINISTRATOR}");
+    cluster.update_value(&key, None, |_, _| Ok(Some(account.clone()))).await.map_err(from_cluster)
 }
 
 /// Every role but the predefined ones.

@@ -10,6 +10,7 @@ export function signIn(name, password) {
   const bytes = new TextEncoder().encode(`${name}:${password}`);
   authorization = `Basic ${btoa(String.fromCharCode(...bytes))}`;
   sessionStorage.setItem("authorization", authorization);
+  sessionStorage.removeItem("refusal");
 }
 
 export function signOut() {
@@ -20,6 +21,8 @@ export function signOut() {
 export const hasSignedIn = () => Boolean(authorization);
 
 async function post(path, type, body, signal) {
+  // On loopback, a request without a password could pass for the administrator's.
+  if (sessionStorage.getItem("refusal")) throw JSON.parse(sessionStorage.getItem("refusal"));
   const headers = { "Content-Type": type, ...(authorization && { Authorization: authorization }) };
   const response = await fetch(path, { method: "POST", headers, body, signal });
   const refusal = () => ({
@@ -32,6 +35,7 @@ async function post(path, type, body, signal) {
   if (error?.code === "28P01" && headers.Authorization === authorization) {
     authorization = null;
     sessionStorage.removeItem("authorization");
+    sessionStorage.setItem("refusal", JSON.stringify(error));
   }
   if (error) throw error;
   await keepTabFor(user);

@@ -89,6 +89,7 @@ const NODES: Columns = &[
     ("free_bytes", Type::Int8),
     ("missing_copies", Type::Int8),
     ("zone", Type::Text),
+    ("audit_is_late", Type::Bool),
 ];
 const HEALTH: Columns = &[
     ("under_replicated", Type::Int4),
@@ -98,6 +99,7 @@ const HEALTH: Columns = &[
     ("nodes_up", Type::Int4),
     ("losses_survived", Type::Int4),
     ("survives_a_zone", Type::Bool),
+    ("late_audits", Type::Int4),
 ];
 
 /// The system views of one cluster.
@@ -315,6 +317,7 @@ impl<'a> Views<'a> {
             row.extend([count(node.placement_group.into()), Value::Bool(node.voter)]);
             row.extend([node.shards, node.stored_bytes, node.free_bytes, node.missing_copies].map(count));
             row.push(node.zone.as_deref().map_or(Value::Null, text));
+            row.push(Value::Bool(node.is_audit_late));
             row
         };
         Ok(self.cluster.nodes().await.map_err(from_cluster)?.into_iter().map(row).collect())
@@ -326,7 +329,11 @@ impl<'a> Views<'a> {
         let survived = self.cluster.losses_survived() as u64;
         let counts =
             [under_replicated, health.missing_copies, health.missing_voters, health.nodes, health.nodes_up, survived];
-        Ok(counts.map(count).into_iter().chain([Value::Bool(health.survives_a_zone)]).collect())
+        Ok(counts
+            .map(count)
+            .into_iter()
+            .chain([Value::Bool(health.survives_a_zone), count(health.late_audits)])
+            .collect())
     }
 }
 

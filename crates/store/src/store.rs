@@ -38,8 +38,10 @@ struct Folders {
     quarantine: PathBuf,
     checksums: PathBuf,
     ballast: Ballast,
-    /// The files that this process has written or read whole, and so counts as good copies. No read relies on this.
-    verified: Mutex<HashMap<SegmentId, Stamp>>,
+    /// The files that this process has written or read whole, and when. No read relies on this.
+    verified: Mutex<HashMap<SegmentId, (Stamp, Instant)>>,
+    /// For so long after that, a file counts as a good copy.
+    trusted_for: Duration,
     /// See [`Store::take_arrivals`].
     arrivals: Mutex<Vec<SegmentId>>,
     /// The checksums for which the disk had no room.
@@ -70,6 +72,11 @@ impl Stamp {
 impl Store {
     /// Opens or creates a store, and removes what an earlier process left unfinished.
     pub fn open(folder: &Path) -> io::Result<Store> {
+        Store::open_trusting(folder, Duration::MAX)
+    }
+
+    /// The same, for a store whose files must be read again within this time to stay [verified](Store::is_verified).
+    pub fn open_trusting(folder: &Path, trusted_for: Duration) -> io::Result<Store> {
         fs::create_dir_all(folder)?;
         let folder = folder.canonicalize()?;
         let [segments, unfinished, quarantine, checksums] =
@@ -101,6 +108,7 @@ impl Store {
             checksums,
             ballast: Ballast(folder.join("ballast")),
             verified: Mutex::default(),
+            trusted_for,
             unsaved_checksums: Mutex::default(),
             readers: Arc::default(),
             reexamined: Mutex::default(),
@@ -116,10 +124,10 @@ impl Store {
         Ok(SegmentWriter::new(self.clone(), NamedTempFile::new_in(&self.0.unfinished)?))
     }
 
-    /// Whether the segment is known to be here, synced and intact. Costs one `stat`.
+    /// Whether the segment was lately found to be here, synced and intact. Costs one `stat`.
     pub fn is_verified(&self, id: &SegmentId) -> bool {
         let stamp = self.0.verified.lock().get(id).copied();
-        stamp.is_some_and(|stamp| self.still_has(id, stamp))
+        stamp.is_some_and(|(stamp, at)| at.elapsed() < self.0.trusted_for && self.still_has(id, stamp))
     }
 
     /// The segments that have been written since the last call.
@@ -146,7 +154,7 @@ impl Store {
     pub fn read(&self, id: &SegmentId) -> io::Result<Option<Bytes>> {
         let _reading = self.0.readers.clone();
         let mut content = Aligned::with_capacity(id.bytes as usize);
-        let verified = self.verify(id, |piece| content.extend(piece))?;
+        let verified = self.verify(id, false, |piece| content.extend(piece))?;
         Ok(verified.map(|_| content.into()))
     }
 
@@ -163,21 +171,29 @@ impl Store {
 
     /// Reads the whole file again and tells whether it is intact and synced. If it is damaged, it is moved aside.
     pub fn scrub(&self, id: &SegmentId) -> io::Result<bool> {
-        Ok(self.verify(id, |_| ())?.is_some() && self.is_verified(id))
+        // The kernel's cache says nothing of what has become of the disk's copy since.
+        #[cfg(target_os = "linux")]
+        if self.0.verified.lock().contains_key(id)
+            && let Ok(file) = File::open(self.file(id))
+        {
+            _ = nix::fcntl::posix_fadvise(&file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+        }
+        Ok(self.verify(id, true, |_| ())?.is_some() && self.is_verified(id))
     }
 
     fn checksums(&self, id: &SegmentId) -> io::Result<Option<Checksums>> {
         let unsaved = self.0.unsaved_checksums.lock().get(id).cloned();
         match unsaved.or_else(|| fs::read(self.checksums_file(id)).ok()).and_then(|stored| Checksums::of(id, &stored)) {
             Some(checksums) => Ok(Some(checksums)),
-            None => {
-                Ok(self.verify(id, |_| ())?.and_then(|hasher| Checksums::of(id, hasher.checksums().as_flattened())))
-            }
+            None => Ok(self
+                .verify(id, false, |_| ())?
+                .and_then(|hasher| Checksums::of(id, hasher.checksums().as_flattened()))),
         }
     }
 
     /// Hashes the whole file, and shows `see` each piece that it hashes. None if the file is missing or has a flaw.
-    fn verify(&self, id: &SegmentId, see: impl FnMut(&[u8])) -> io::Result<Option<BlockHasher>> {
+    /// Only a read that `renews` it extends the trust in a file, since others may come from the kernel's cache.
+    fn verify(&self, id: &SegmentId, renews: bool, see: impl FnMut(&[u8])) -> io::Result<Option<BlockHasher>> {
         let file = found(File::open(self.file(id)))?.map_or_else(|| self.reinstate(id), |file| Ok(Some(file)))?;
         let Some(file) = file else {
             self.0.verified.lock().remove(id);
@@ -190,9 +206,9 @@ impl Store {
         };
         // Its writer may not have synced the name yet, and a verified copy is counted on as durable. One on a disk that
         // can no longer sync is still read, since it may be the last.
-        let is_known = self.0.verified.lock().get(id) == Some(&stamp);
-        if !is_known && self.sync_names().is_ok() {
-            self.0.verified.lock().insert(*id, stamp);
+        let is_known = self.0.verified.lock().get(id).is_some_and(|(known, _)| *known == stamp);
+        if (is_known && renews) || (!is_known && self.sync_names().is_ok()) {
+            self.0.verified.lock().insert(*id, (stamp, Instant::now()));
         }
         self.keep_checksums(id, &hasher);
         Ok(Some(hasher))
@@ -290,7 +306,7 @@ impl Store {
         }
         let file = file.persist(self.file(id))?;
         self.sync_names()?;
-        self.0.verified.lock().insert(*id, Stamp::of(&file.metadata()?));
+        self.0.verified.lock().insert(*id, (Stamp::of(&file.metadata()?), Instant::now()));
         self.0.arrivals.lock().push(*id);
         self.0.synced_segments.fetch_add(1, Ordering::Relaxed);
         if self.quarantined_file(id).try_exists().unwrap_or(true) { self.trim_quarantine() } else { Ok(()) }

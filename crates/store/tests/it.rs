@@ -142,6 +142,17 @@ fn a_disk_that_fails_its_probe_must_prove_its_files_again() {
     assert!(store.probe().is_err() && store.is_verified(&id));
 }
 
+#[test]
+fn a_file_counts_only_within_the_period_since_it_was_scrubbed() {
+    const PERIOD: std::time::Duration = std::time::Duration::from_secs(2);
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open_trusting(folder.path(), PERIOD).unwrap();
+    let id = put(&store, b"rows");
+    std::thread::sleep(PERIOD);
+    assert!(store.read(&id).unwrap().is_some() && !store.is_verified(&id));
+    assert!(store.scrub(&id).unwrap());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 

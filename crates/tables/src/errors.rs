@@ -30,7 +30,7 @@ pub fn from_cluster(error: cluster::Error) -> Error {
         Overloaded(reason) => Error::new(Code::OVERLOADED, reason)
             .with_hint("Nothing was done. Try again shortly, or SET queue_timeout = 0 to wait in line."),
         CutOff(reason) => Error::new(Code::OVERLOADED, reason).with_hint("Nothing was changed. Use another node."),
-        DiskFull(reason) => Error::new(Code::DISK_FULL, reason).with_hint("Drop a table or a capture, or add nodes."),
+        DiskFull(reason) => Error::new(Code::DISK_FULL, reason).with_hint("Drop a table or a capture, or add nodes. While a voter is down, a drop makes room only once that node is back or retired."),
         Io(reason) => Error::new(Code::IO, reason),
         Lost(reason) => Error::new(UNREADABLE, format!("a record cannot be read: {reason}"))
             .with_hint("whatif.unreadable lists it. Restore the data folder, or have an administrator drop it."),

@@ -5,6 +5,7 @@ mod demo;
 mod generate;
 mod json_log;
 mod node;
+mod password;
 mod process;
 
 use std::process::ExitCode;
@@ -25,6 +26,8 @@ enum Command {
     /// Start, stop and look after a cluster
     #[command(subcommand)]
     Cluster(clustering::ClusterCommand),
+    /// Give the administrator a new password. It takes the right to write to a node's folder
+    ResetPassword(password::ResetFlags),
 }
 
 fn main() -> ExitCode {
@@ -36,6 +39,7 @@ fn main() -> ExitCode {
         Command::Demo(flags) => demo::run(flags),
         Command::Node(flags) => node::run(&flags),
         Command::Cluster(command) => clustering::run(command),
+        Command::ResetPassword(flags) => password::reset(&flags),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use server::{Access, Server, Tls};
 use session::Engine;
 use tokio::net::TcpListener;
@@ -100,6 +100,7 @@ impl Node {
         let access = access(flags, &[&sql[..], &http].concat())?;
         flags.time_zones.as_deref().map(exact::load_zones).transpose()?;
         keep_private(&flags.data);
+        clustering::announce(flags);
         let config = clustering::config(flags);
         let advice = config.advice.subscribe();
         let cluster = tokio::select! {
@@ -111,6 +112,7 @@ impl Node {
         scheduler::limit_memory(options.memory_bytes);
         let engine = Engine::open(cluster, options)?;
         let options = server::Options { access, connections_max: flags.connections };
+        tokio::spawn(server::take_resets(engine.cluster().clone(), flags.data.clone()));
         let server = Server::new(engine.clone(), options);
         // Last, because a port that accepts is taken for a node that serves.
         if flags.http.is_some() {
@@ -212,10 +214,8 @@ fn access(flags: &NodeFlags, listeners: &[SocketAddr]) -> Result<Access> {
         }
         None => None,
     };
-    let password = flags.password_file.as_deref().map(read).transpose()?;
-    let password = password.as_deref().map(|text| text.trim_end_matches(['\r', '\n']));
-    ensure!(password != Some(""), "the password file is empty");
-    Access::new(listeners, tls, password).context(
+    let password = flags.password_file.as_deref().map(crate::password::read).transpose()?;
+    Access::new(listeners, tls, password.as_deref()).context(
         "clients off loopback need TLS: make credentials with `whatif cluster credentials`, and pass --credentials",
     )
 }

@@ -45,8 +45,6 @@ pub(super) struct Cache {
     /// What the next heartbeat will say.
     pub fitness: Fitness,
     pub recoveries: u64,
-    /// See [`super::record::EPOCH`].
-    pub epoch: u64,
     /// From before a heartbeat that waives the lease is sent, until one that does not has come back.
     pub is_waived: bool,
 }
@@ -158,7 +156,7 @@ impl Cache {
             proposed: proposed.collect(),
             being_written,
             lagging,
-            epoch: self.epoch,
+            epoch: self.view.epoch,
         }
     }
 

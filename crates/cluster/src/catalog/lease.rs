@@ -50,7 +50,7 @@ pub(crate) struct CatalogClient {
     pub changed: Notify,
     /// Counts those times.
     pub changes_heard: std::sync::atomic::AtomicU64,
-    /// Keeps a permit when a heartbeat has brought a new state or map. For repair.
+    /// Keeps a permit when a heartbeat has brought a new state, map or epoch. For repair.
     pub reloaded: Notify,
     /// Wakes those who wait, at each heartbeat that comes back.
     pub renewed: Notify,
@@ -172,7 +172,7 @@ impl CatalogClient {
 
     /// The [`record::EPOCH`] of the view.
     pub fn viewed_epoch(&self) -> u64 {
-        self.cache.lock().epoch
+        self.cache.lock().view.epoch
     }
 
     pub fn controller_seen(&self) -> Option<ControllerSeen> {
@@ -372,7 +372,9 @@ impl CatalogClient {
         let (outcome, digest) = self.send_heartbeat(tenure, &heartbeat, viewing).await?;
         let (with_state, with_map) =
             (digest.is_some(), may_be_forgotten() || outcome.stamp(record::MAP) != old.map_stamp);
-        let mut view = View { revision: outcome.revision, map_stamp: outcome.stamp(record::MAP), ..old };
+        let epoch = outcome.get(record::EPOCH)?.unwrap_or(0);
+        let is_recovered = epoch != old.epoch;
+        let mut view = View { revision: outcome.revision, epoch, map_stamp: outcome.stamp(record::MAP), ..old };
         if with_state {
             view.state = Arc::new(State { digest, ..State::read(&outcome, &self.pins)? });
             view.state.superseded.iter().flat_map(|(.., it)| &it.epitaph).for_each(|it| self.epitaphs.lock().note(it));
@@ -389,7 +391,7 @@ impl CatalogClient {
         if has_proposals {
             self.proposed.notify_one();
         }
-        if with_state || with_map {
+        if with_state || with_map || is_recovered {
             self.reloaded.notify_one();
             self.note_change();
         }
@@ -399,7 +401,6 @@ impl CatalogClient {
     fn adopt(&self, view: View, began: Moment, outcome: &Outcome) -> Result<()> {
         let address = outcome.get(record::CONTROLLER)?;
         let stamp = outcome.stamp(record::CONTROLLER);
-        let epoch = outcome.get(record::EPOCH)?.unwrap_or(0);
         let now = Instant::now();
         let mut cache = self.cache.lock();
         if view.revision < cache.view.revision {
@@ -420,7 +421,7 @@ impl CatalogClient {
         }
         cache.sightings.note(view.revision);
         cache.renewed = Some(began);
-        (cache.recoveries, cache.epoch) = (outcome.recoveries(), epoch);
+        cache.recoveries = outcome.recoveries();
         if view.me.is_some() {
             self.context.standing.lock().member = view.me;
         }

@@ -23,8 +23,12 @@ pub const CONTROLLER: &str = "controller";
 pub const TICK: &str = "tick";
 /// A `u64`, absent for 0, that an operator raises to have the nodes accept a catalog that is behind what they saw.
 pub const EPOCH: &str = "epoch";
-/// Stamped by each purge. See [`crate::replication::given_up`] and `control::parting`.
+/// The [`EPOCH`] before and after the last recovery that is known to have given up no acknowledged change.
+pub const LOSSLESS_RECOVERY: &str = "lossless-recovery";
+/// Stamped by each purge. See [`crate::replication::given_up`].
 pub const RENOUNCED: &str = "renounced";
+/// The [`NodeId`] and the address of each node that was ordered to retire, and whose disk may still have rows (`control::erasure`).
+pub const UNERASED: &str = "unerased/";
 /// Stamped by each retirement, so that two cannot each count on the other's node staying.
 pub const LAST_RETIREMENT: &str = "last-retirement";
 /// A [`Heartbeat`] for each address.
@@ -53,6 +57,8 @@ pub const SUPERSEDED: &str = "state/superseded/";
 pub const RETIRING: &str = "state/retiring/";
 /// The incarnation in each member's heartbeat, by [`NodeId`], as the controller last found it.
 pub const PROCESSES: &str = "state/processes";
+/// The last [`EPOCH`] in which no member can be away with changes that a recovery has given up. Absent for 0.
+pub const REUNITED: &str = "state/reunited";
 /// The [`Ledger`].
 pub const LEDGER: &str = "state/ledger";
 /// For each enacted change that the [`Ledger`] does not count yet, what it does to the digest.
@@ -72,6 +78,10 @@ pub fn name_key(name: &str) -> String {
 
 pub fn heartbeat_key(address: &str) -> String {
     format!("{HEARTBEATS}{address}")
+}
+
+pub fn unerased_key(node: NodeId) -> String {
+    format!("{UNERASED}{node}")
 }
 
 pub fn proposer_key(incarnation: u64) -> String {
@@ -172,9 +182,6 @@ pub struct Standing {
     pub whole_by_map: Revision,
     /// Whether it is retiring, and everything on its disk has its copies elsewhere.
     pub is_drained: bool,
-    /// Whether its disk is full, or could be before the next heartbeat is read.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_short_of_room: bool,
 }
 
 /// Whether others should wait for a node. A heartbeat that does not say `Fit` waives its lease.

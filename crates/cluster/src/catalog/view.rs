@@ -16,6 +16,8 @@ use crate::{NodeId, Result, Segment, WriteId};
 #[derive(Clone, Default)]
 pub(crate) struct View {
     pub revision: Revision,
+    /// See [`record::EPOCH`].
+    pub epoch: u64,
     /// Empty until the cluster is founded.
     pub map: Arc<Map>,
     pub map_stamp: Revision,
@@ -31,9 +33,10 @@ impl View {
 
     /// The same for work that also needs to know which writes run, and what is proposed or superseded.
     pub fn without_pins(self) -> View {
-        let State { proposals, writes, superseded, is_migrating, .. } = &*self.state;
+        let State { proposals, writes, superseded, is_migrating, reunited, .. } = &*self.state;
         let (proposals, writes, superseded) = (proposals.clone(), writes.clone(), superseded.clone());
-        let state = State { proposals, writes, superseded, is_migrating: *is_migrating, ..State::default() };
+        let (is_migrating, reunited) = (*is_migrating, *reunited);
+        let state = State { proposals, writes, superseded, is_migrating, reunited, ..State::default() };
         View { state: Arc::new(state), ..self }
     }
 
@@ -64,6 +67,8 @@ pub(crate) struct State {
     pub retiring: BTreeSet<String>,
     /// See [`record::PROCESSES`].
     pub processes: BTreeMap<NodeId, u64>,
+    /// See [`record::REUNITED`].
+    pub reunited: u64,
     /// See [`record::MIGRATING`].
     pub is_migrating: bool,
     pub audit: Audit,
@@ -142,6 +147,7 @@ impl State {
             }
         }
         state.processes = outcome.get(record::PROCESSES)?.unwrap_or_default();
+        state.reunited = outcome.get(record::REUNITED)?.unwrap_or(0);
         state.is_migrating = outcome.stamp(record::MIGRATING) > 0;
         state.superseded.sort_by_key(|(stamp, ..)| *stamp);
         Ok(state)

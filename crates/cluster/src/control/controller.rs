@@ -152,7 +152,7 @@ impl Controller<'_> {
             return Ok(false);
         }
         claim = claim.read(Read::Prefix, record::HEARTBEATS).read(Read::Stamp, record::MAP);
-        claim = claim.read(Read::Stamp, record::EPOCH).read(Read::Stamp, record::RENOUNCED);
+        claim = claim.read(Read::Key, record::EPOCH).read(Read::Key, record::LOSSLESS_RECOVERY);
         let outcome = self.catalog.transact(&claim).await?;
         if !is_ours(&outcome)? {
             return Ok(false);
@@ -198,9 +198,15 @@ impl Controller<'_> {
         if view.map_stamp == outcome.stamp(record::MAP) {
             let has_interrupted = self.interrupt_abandoned_writes(&view).await?;
             let mut partings = self.silent_voters(&view);
-            partings.extend(self.unsettled_recovery(&view, &outcome));
-            self.hold_for(&partings, &view, outcome.stamp(record::RENOUNCED)).await?;
-            let unneeded = [self.settled_writes(&view), self.unread_manifests(&view)].concat();
+            let unsettled = self.unsettled_recovery(&view, &outcome);
+            self.note_reunion(&view, &outcome, unsettled.is_none()).await?;
+            partings.extend(unsettled);
+            self.hold_for(&partings, &view).await?;
+            let mut unneeded = self.settled_writes(&view);
+            // A node keeps the files that a recovered catalog has not accounted for, so it must see these first.
+            if self.seen_by_all(&view) >= outcome.stamp(record::EPOCH) {
+                unneeded.extend(self.unread_manifests(&view));
+            }
             if !unneeded.is_empty() && self.are_interruptions_secure(&view, has_interrupted).await {
                 self.forget(&unneeded).await?;
             }
@@ -477,29 +483,28 @@ impl Controller<'_> {
         Some(Parting { earliest, latest: recovered })
     }
 
-    /// Where the catalog may have been recovered from the log of a voter that has fallen silent. It is far likelier dead, so
-    /// nothing is kept for it once writes need the room.
+    async fn note_reunion(&self, view: &View, outcome: &Outcome, are_all_back: bool) -> Result<()> {
+        let epoch: u64 = outcome.get(record::EPOCH)?.unwrap_or(0);
+        let is_lossless = outcome.get(record::LOSSLESS_RECOVERY)? == Some((view.state.reunited, epoch));
+        if view.state.reunited < epoch && (are_all_back || is_lossless) {
+            let unchanged = Transaction::default().expect(record::EPOCH, outcome.stamp(record::EPOCH));
+            self.catalog.transact(&unchanged.put(record::REUNITED, &epoch)).await?;
+        }
+        Ok(())
+    }
+
+    /// Where the catalog may have been recovered from the log of a voter that has fallen silent.
     fn silent_voters(&self, view: &View) -> Vec<Parting> {
         let staying = view.map.members.values().filter(|member| !member.retiring);
         let voters = staying
             .filter_map(|member| self.heartbeats.get(&member.address))
             .filter(|it| it.heartbeat.votes || it.heartbeat.has_an_empty_seat);
-        let partings = voters.filter_map(|it| Some(Parting { earliest: it.heartbeat.seen, latest: it.silent_by? }));
-        let partings = Vec::from_iter(partings);
-        if partings.is_empty() || self.has_room(&view.map) { partings } else { Vec::new() }
+        voters.filter_map(|it| Some(Parting { earliest: it.heartbeat.seen, latest: it.silent_by? })).collect()
     }
 
-    /// Whether most disks have room, as a capture needs, and enough for every shard's copies.
-    fn has_room(&self, map: &Map) -> bool {
-        let is_short = |node: &NodeId| self.standing(&map.members[node]).is_some_and(|it| it.is_short_of_room);
-        let (short, others): (Vec<_>, Vec<_>) = map.up().partition(is_short);
-        short.is_empty()
-            || (short.len() < others.len() && (0..map.shard_count()).all(|shard| map.are_enough(shard, &others)))
-    }
-
-    async fn hold_for(&mut self, partings: &[Parting], view: &View, purged: Revision) -> Result<()> {
+    async fn hold_for(&mut self, partings: &[Parting], view: &View) -> Result<()> {
         let is_named = |(stamp, _, it): &&(Revision, _, Superseded)| {
-            *stamp >= purged && partings.iter().any(|parting| parting.may_name(it.manifest, *stamp))
+            partings.iter().any(|parting| parting.may_name(it.manifest, *stamp))
         };
         let named = Vec::from_iter(view.state.superseded.iter().filter(is_named));
         self.held = named.iter().map(|(.., it)| self.catalog.pins.pin(it.manifest)).collect();
@@ -507,8 +512,7 @@ impl Controller<'_> {
         for (stamp, key, carried) in named.into_iter().filter(|(.., it)| it.carried).take(BATCH_MAX).collect::<Vec<_>>()
         {
             let alone = Superseded { name: String::new(), carried: false, concerns: None, ..carried.clone() };
-            let unchanged = Transaction::default().expect(key, *stamp).expect(record::RENOUNCED, purged);
-            self.catalog.transact(&unchanged.put(key, &alone)).await?;
+            self.catalog.transact(&Transaction::default().expect(key, *stamp).put(key, &alone)).await?;
         }
         Ok(())
     }

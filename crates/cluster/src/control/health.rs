@@ -29,7 +29,7 @@ use crate::transport::message::{Audit, Health, Incomplete, Reply, Request};
 use crate::transport::peers::Peers;
 use crate::{Error, NodeId, Result, Segment, WriteId};
 
-/// Copies that a node cannot vouch for in this time, as after a restart, count as missing.
+/// An audit that takes longer is late. The copies that its node has yet to vouch for, as after a restart, count as missing.
 const AUDIT_FOR: Duration = Duration::from_secs(2);
 /// How many of the copies that it lacks a node lists: the newest.
 const LISTED_MAX: usize = 256;
@@ -63,6 +63,8 @@ pub struct NodeStatus {
     pub free_bytes: u64,
     /// How many of the copies that it should hold, or that its temporary tables and what its statements read should have, are nowhere.
     pub missing_copies: u64,
+    /// Whether those could not all be counted in time.
+    pub is_audit_late: bool,
 }
 
 impl Health {
@@ -119,7 +121,6 @@ impl Monitor {
             stored_bytes: here.iter().map(|segment| segment.bytes()).sum(),
             free_bytes: self.disk.free_bytes().await?,
             votes: self.catalog.votes_here(),
-            missing_copies: 1,
             ..Audit::default()
         };
         let is_owed = |segment: &_| view.me.is_some_and(|me| view.map.holders_of(segment).contains(&me));
@@ -138,18 +139,16 @@ impl Monitor {
                     audit.lacking.push(segment);
                 }
             }
-            // One, for as long as the true number is unknown.
-            audit.missing_copies += 1;
-            let of_reads = self.missing_of_reads(&live).await?;
-            audit.missing_copies = audit.missing_copies - 1 + of_reads;
+            audit.missing_copies += self.missing_of_reads(&live).await?;
             Ok::<_, Error>(())
         };
-        let (counted, of_unnamed) =
-            tokio::join!(biased; timeout(AUDIT_FOR, count), self.missing_of_unnamed(&view, &open));
+        let of_unnamed = timeout(AUDIT_FOR, self.missing_of_unnamed(&view, &open));
+        let (counted, of_unnamed) = tokio::join!(biased; timeout(AUDIT_FOR, count), of_unnamed);
+        audit.is_late = counted.is_err() || of_unnamed.is_err();
         counted.unwrap_or(Ok(()))?;
-        audit.missing_copies += of_unnamed;
+        audit.missing_copies += of_unnamed.unwrap_or(0);
         // Whoever asks may have just put a disk back, and only those who have a running write's segments can miss them there.
-        if audit.missing_copies > 0 || here.iter().any(|segment| open.contains(&segment.write())) {
+        if audit.missing_copies > 0 || audit.is_late || here.iter().any(|segment| open.contains(&segment.write())) {
             self.repair.wake();
         }
         Ok(audit)
@@ -160,8 +159,7 @@ impl Monitor {
         let mut segments = Vec::from_iter(self.replicator.in_use.lock().values().flatten().copied());
         // Those of a write that was given up are garbage, though an idle session has not yet been told.
         segments.retain(|segment| open.contains(&segment.write()) || segment.write().0 > view.revision);
-        let Ok(short) = timeout(AUDIT_FOR, self.replicator.find_short(view, &segments, None)).await else { return 1 };
-        missing_among(view, &short)
+        missing_among(view, &self.replicator.find_short(view, &segments, None).await)
     }
 
     /// How many copies are missing of what this node's statements read, and no name lists.
@@ -229,7 +227,8 @@ impl Monitor {
         // Only what a silent node owes has to be counted here.
         let pins = if audits.len() < view.map.members.len() { view.state.pins() } else { Vec::new() };
         // A manifest that cannot be read here may list anything.
-        let (counts, unread) = timeout(AUDIT_FOR, self.count_by_shard(&view, pins)).await.unwrap_or((Vec::new(), 1));
+        let counted = timeout(AUDIT_FOR, self.count_by_shard(&view, pins)).await;
+        let (is_late, (counts, unread)) = (counted.is_err(), counted.unwrap_or_default());
         let (mut owed, mut shards) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
         for shard in 0..view.map.shard_count() {
             for node in view.map.holders(shard) {
@@ -242,13 +241,15 @@ impl Monitor {
                 (Some(audit), _) if member.is_ailing => (audit, "limping"),
                 (Some(audit), _) => (audit, if member.retiring { "draining" } else { "up" }),
                 (None, liveness) => {
-                    let missing_copies = owed.get(&id).copied().unwrap_or_default() + unread;
+                    // One without shards owes nothing, whatever is unknown.
+                    let missing_copies = owed.get(&id).map_or(0, |owed| owed + unread);
+                    let is_late = is_late && owed.contains_key(&id);
                     let state = match liveness {
                         Liveness::Lost => "lost",
                         _ if member.is_limping || (member.is_ailing && member.is_up()) => "limping",
                         _ => "down",
                     };
-                    (Audit { missing_copies, ..Audit::default() }, state)
+                    (Audit { missing_copies, is_late, ..Audit::default() }, state)
                 }
             };
             NodeStatus {
@@ -263,6 +264,7 @@ impl Monitor {
                 stored_bytes: audit.stored_bytes,
                 free_bytes: audit.free_bytes,
                 missing_copies: audit.missing_copies,
+                is_audit_late: audit.is_late,
             }
         });
         Ok(statuses.collect())
@@ -294,13 +296,15 @@ impl Monitor {
         let seats = wanted.max(voters.len());
         let missing_voters = wanted.saturating_sub(voters.len()) as u64;
         let missing_copies = nodes.iter().map(|node| node.missing_copies).sum();
+        let late_audits = nodes.iter().filter(|node| node.is_audit_late).count() as u64;
         Ok(Health {
             nodes: nodes.len() as u64,
             nodes_up: nodes.iter().filter(|node| matches!(node.state, "up" | "draining")).count() as u64,
             missing_copies,
             missing_voters,
-            under_replicated: missing_copies + missing_voters,
-            survives_a_zone: missing_copies == 0 && map.survives_a_zone(&voters, seats),
+            late_audits,
+            under_replicated: missing_copies + missing_voters + late_audits,
+            survives_a_zone: missing_copies + late_audits == 0 && map.survives_a_zone(&voters, seats),
         })
     }
 

@@ -3,10 +3,11 @@
 //! a shuffle needs.
 
 pub(crate) mod controller;
+pub(crate) mod erasure;
 pub(crate) mod fitness;
 pub(crate) mod health;
 pub(crate) mod links;
 pub(crate) mod lookout;
-pub(crate) mod parting;
+mod parting;
 pub(crate) mod retirement;
 pub(crate) mod watchdog;

@@ -9,7 +9,7 @@
 //! ```
 //!
 //! A node that is silent is struck off once no copy is missing. Its folder remembers its number, which is never given
-//! again, so that it finds out at its next start and does not join as a new node.
+//! again, so that it finds out at its next start and does not join as a new node. Until it is emptied, no purge is done (`erasure`).
 
 use std::path::Path;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::erasure;
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::{Read, Transaction, record};
 use crate::context::{Context, RETRY_AFTER};
@@ -65,6 +66,7 @@ pub(crate) async fn retire(catalog: &CatalogClient, address: &str) -> Result<()>
             .expect(record::MAP, view.map_stamp)
             .expect(record::LAST_RETIREMENT, last.stamp(record::LAST_RETIREMENT))
             .set(record::LAST_RETIREMENT, Some(Bytes::new()))
+            .put(&record::unerased_key(member), &(member, address))
             .set(&key, Some(Bytes::new()));
         catalog.transact(&retirement).await?;
     }
@@ -103,9 +105,9 @@ pub(crate) async fn leave_tombstone(context: &Context) {
 }
 
 /// To be called once the node is drained and runs no statement, while it still has its folder's lock.
-pub(crate) async fn empty_store(repair: &Repair) {
+pub(crate) async fn empty_store(repair: &Repair, catalog: &CatalogClient) {
     let emptying = async {
-        while repair.shed_all().await != Ok(true) {
+        while repair.shed_all().await != Ok(true) || erasure::note_emptied(catalog).await.is_err() {
             repair.wake();
             sleep(RETRY_AFTER * 5).await;
         }
@@ -113,7 +115,7 @@ pub(crate) async fn empty_store(repair: &Repair) {
     if timeout(EMPTIED_WITHIN, emptying).await.is_err() {
         tracing::warn!(
             "this node leaves files that no PURGE will reach, since it could not confirm their copies or remove them; \
-             empty its folder once whatif.nodes no longer lists it and under_replicated is 0"
+             empty its folder once whatif.nodes no longer lists it and under_replicated is 0, and then run `whatif cluster vouch`"
         );
     }
 }

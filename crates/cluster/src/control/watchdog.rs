@@ -31,8 +31,6 @@ const TICK: Duration = Duration::from_millis(500);
 const STALLED_AFTER_TICKS: u32 = 30;
 /// In a row. By then nodes that have died are marked down, or the view has grown too old to judge by.
 const CUT_OFF_AFTER_PROBES: u32 = 10;
-/// A load that fills the disk fails, and its files then go. Some probe must come in between.
-const SHORT_BELOW_BYTES: u64 = 1 << 30;
 
 pub(crate) struct Watchdog {
     disk: Arc<dyn Disk>,
@@ -125,8 +123,6 @@ impl Watchdog {
     async fn probe(&self, moved_bytes: i64) -> Result<()> {
         let mut probe = pin!(async {
             self.catalog.context.pulse.watch_write(0, self.disk.probe()).await?;
-            let is_short = self.disk.free_bytes().await.is_ok_and(|bytes| bytes < SHORT_BELOW_BYTES);
-            self.catalog.context.standing.lock().is_short_of_room = is_short;
             // A listing is too dear for every probe, but without one this node makes no copies.
             if self.repair.cannot_list() { self.disk.list().await.map(drop) } else { Ok(()) }
         });

@@ -28,6 +28,7 @@ pub(super) fn epoch_after(known: u64) -> u64 {
 
 /// What has the nodes accept a catalog.
 pub(super) struct Acceptance {
+    present: u64,
     epoch: u64,
     /// Whether a node has found it behind in its present epoch, and noted that in it (`catalog::trust`).
     pub is_needed: bool,
@@ -49,7 +50,12 @@ impl Acceptance {
         let seen = catalog.get::<Progress>(record::SEEN)?.map(|seen| seen.epoch);
         let epoch = epoch_after(present.max(seen.unwrap_or(0)));
         let proposals = catalog.found.keys().filter(|key| key.starts_with(record::PROPOSALS)).count() as u64;
-        Ok(Acceptance { epoch, is_needed: seen >= Some(present), changes: audit.progress().changes + proposals })
+        Ok(Acceptance {
+            present,
+            epoch,
+            is_needed: seen >= Some(present),
+            changes: audit.progress().changes + proposals,
+        })
     }
 
     pub async fn read(etcd: Client) -> Result<Result<Acceptance>, etcd_client::Error> {
@@ -60,6 +66,13 @@ impl Acceptance {
 
     pub async fn write(self, mut etcd: Client) -> Result<(), etcd_client::Error> {
         etcd.put(format!("{ROOT}{}", record::EPOCH), self.value().to_vec(), None).await.map(drop)
+    }
+
+    /// The same for a catalog that has every change which was acknowledged before it stopped.
+    pub async fn write_lossless(self, mut etcd: Client) -> Result<(), etcd_client::Error> {
+        let value = with_checksum(record::LOSSLESS_RECOVERY, &encode(&(self.present, self.epoch)));
+        etcd.put(format!("{ROOT}{}", record::LOSSLESS_RECOVERY), value.to_vec(), None).await?;
+        self.write(etcd).await
     }
 
     fn value(&self) -> Bytes {

@@ -7,6 +7,9 @@
 //! The catalog then has a higher *epoch*. That outranks every earlier membership and makes the witnesses' marks void, so a
 //! lost voter that returns after all sets its log aside, unless it has seen changes that the operator was not told of
 //! (`dispute`). A catalog that runs, but was restored, needs only an `acceptance`.
+//!
+//! Three voters or fewer need this after every cold start (`voters::proof`). A program that has started all of a cluster's nodes
+//! may ask for it *unattended*. It then happens only once they all answer, with every voter's log, and it gives nothing up.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
@@ -31,13 +34,14 @@ use crate::placement::voters_for_a_change;
 use crate::transport::grpc::method;
 use crate::voters::discovery::REPORT_WITHIN;
 use crate::voters::host::{Host, Start};
-use crate::voters::known::{OwnLog, Recovery};
+use crate::voters::known::{CALLED_WITHIN, OwnLog, Recovery};
 use crate::voters::membership::{MemberId, Membership, VoterState};
-use crate::voters::resume;
+use crate::voters::resume::{self, Obstacle};
 use crate::voters::supervisor::within;
 use crate::{Error, Result};
 
 pub(crate) const RECOVER_METHOD: &str = "/whatif.Peer/Recover";
+pub(crate) const RECOVER_UNATTENDED_METHOD: &str = "/whatif.Peer/RecoverUnattended";
 const LOG_METHOD: &str = "/whatif.Peer/Log";
 const SEEN_METHOD: &str = "/whatif.Peer/Seen";
 const REFOUND_METHOD: &str = "/whatif.Peer/Refound";
@@ -125,10 +129,14 @@ fn plan(membership: &Membership, logs: &BTreeMap<String, Survivor>, secured: Opt
 
 impl Voter {
     pub(super) fn recovery_router(self: Arc<Self>) -> axum::Router {
-        let [recovering, reading, recalling, refounding] = [(); 4].map(|()| self.clone());
+        let [recovering, restarting, reading, recalling, refounding] = [(); 5].map(|()| self.clone());
         let recover = move |given_up: Vec<String>| {
             let voter = recovering.clone();
-            async move { Some(voter.recover(&given_up).await) }
+            async move { Some(voter.recover(&given_up, None).await) }
+        };
+        let unattended = move |nodes: Vec<String>| {
+            let voter = restarting.clone();
+            async move { Some(voter.recover(&[], Some(&nodes)).await) }
         };
         let log = move |()| {
             let voter = reading.clone();
@@ -144,20 +152,24 @@ impl Voter {
             async move { refounding.await.ok() }
         };
         let router = axum::Router::new().route(RECOVER_METHOD, method(recover));
+        let router = router.route(RECOVER_UNATTENDED_METHOD, method(unattended));
         router.route(LOG_METHOD, method(log)).route(SEEN_METHOD, method(seen)).route(REFOUND_METHOD, method(refound))
     }
 
-    /// `given_up` has a node of each side that is to lose a `dispute`.
-    async fn recover(&self, given_up: &[String]) -> Result<Recovered> {
+    /// `given_up` has a node of each side that is to lose a `dispute`. An unattended recovery has `all_nodes`.
+    async fn recover(&self, given_up: &[String], all_nodes: Option<&[String]>) -> Result<Recovered> {
         let mut leaderless_since = self.known.lock().leaderless_since.unwrap_or_else(Instant::now);
-        let (membership, reports, secured) = loop {
+        let is_unattended = all_nodes.is_some();
+        let (membership, reports, secured, is_complete) = loop {
+            let nodes = all_nodes.unwrap_or_default();
+            let do_all_answer = self.reports(nodes.to_vec()).await.len() == nodes.len();
             let (membership, reports) = self.survey().await;
             if let Some((address, _)) = reports.iter().find(|(_, report)| report.has_leader()) {
                 // A voter goes on believing in a lost leader for a moment.
                 if let Ok(acceptance) = self.with_etcd_of(address, REPORT_WITHIN, Acceptance::read).await {
                     self.known.lock().check_for_dispute_beside_leader()?;
                     let acceptance = acceptance?;
-                    if !acceptance.is_needed {
+                    if !acceptance.is_needed || is_unattended {
                         return Ok(Recovered::ByItself);
                     }
                     self.with_etcd_of(address, STEP_WITHIN, |etcd| acceptance.write(etcd)).await?;
@@ -167,12 +179,17 @@ impl Voter {
             }
             let secured = self.known.lock().latest_mark();
             let is_disputed = self.known.lock().dispute().is_some();
-            // Nodes doubt what they know only after the catalog has been away for so long (`catalog::proposal`). Voters that
-            // can resume by themselves get the time that they need.
-            let resumes = !is_disputed
-                && resume::who_resumes(&membership, &reports, self.peering.founders, Duration::MAX, secured).is_ok();
-            if leaderless_since.elapsed() > FORGETS_AFTER * if resumes { 3 } else { 1 } {
-                break (membership, reports, secured);
+            let resuming = resume::who_resumes(&membership, &reports, Duration::MAX, secured);
+            let is_complete = !is_disputed && resuming == Err(Obstacle::Restarted);
+            // Nodes doubt what they know only after the catalog has been away for so long (`catalog::proposal`), but with every
+            // log it forgets nothing. Voters that can resume by themselves get the time that they need.
+            let patience = match resuming {
+                _ if is_complete => CALLED_WITHIN,
+                Ok(_) if !is_disputed => FORGETS_AFTER * 3,
+                _ => FORGETS_AFTER,
+            };
+            if leaderless_since.elapsed() > patience && (!is_unattended || (is_complete && do_all_answer)) {
+                break (membership, reports, secured, is_complete);
             }
             sleep(SURVEY_EVERY).await;
         };
@@ -222,8 +239,15 @@ impl Voter {
                 changes = Changes::SomeLost;
             }
             let settled = settled.with(&told).with(&known.settled_by(given_up));
-            Recovery { follows, epoch: new_epoch(latest), settled, has_fallback }
+            let kept = is_complete.then(|| (logs[&from].own.epoch, logs[&from].end));
+            let lossless_with = (changes == Changes::AllKept).then(|| seen.as_ref().map_or(0, |seen| seen.changes));
+            Recovery { follows, epoch: new_epoch(latest), settled, has_fallback, kept, lossless_with, is_unattended }
         };
+        if is_unattended && (changes != Changes::AllKept || !lost_voters.is_empty()) {
+            return Err(Error::Invalid(
+                "a recovery could give changes up, so it takes `whatif cluster recover`".into(),
+            ));
+        }
         self.host.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, recovery).await??;
         self.recheck_membership();
         // A node that has lost its marks may still remember how many changes there were.
@@ -253,7 +277,7 @@ impl Voter {
 
     /// Returns once this node's voter leads a catalog of which it is the only member.
     async fn refound(self: Arc<Self>, recovery: Recovery) -> Result<()> {
-        let epoch = recovery.epoch;
+        let Recovery { epoch, lossless_with, is_unattended, .. } = recovery;
         {
             let mut process = self.process.lock().await;
             if self.known.lock().recovery.is_some() || self.epoch() > recovery.follows {
@@ -300,9 +324,15 @@ impl Voter {
         };
         if timeout(STEP_WITHIN, leads).await != Ok(true) {
             return Err(self.unfit(DOES_NOT_START));
+        } else if is_unattended {
+            return Ok(());
         }
         let acceptance = self.with_own_etcd(STEP_WITHIN, Acceptance::read).await??;
-        self.with_own_etcd(STEP_WITHIN, |etcd| acceptance.write(etcd)).await
+        if lossless_with.is_some_and(|seen| acceptance.changes >= seen) {
+            self.with_own_etcd(STEP_WITHIN, |etcd| acceptance.write_lossless(etcd)).await
+        } else {
+            self.with_own_etcd(STEP_WITHIN, |etcd| acceptance.write(etcd)).await
+        }
     }
 
     /// Tells what is wrong with the etcd that has just been started, if anything. Every later voter would get its database.

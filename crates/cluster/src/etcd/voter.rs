@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::host::{CATCH_UP_METHOD, Local, VOTER_METHOD};
 use crate::config::Peering;
-use crate::context::Settings;
+use crate::context::{RETRY_AFTER, Settings};
 use crate::disk::folder::was_claimed;
 use crate::transport::address::Address;
 use crate::transport::grpc::{Connections, method};
@@ -22,6 +22,8 @@ use crate::{Error, Result};
 
 pub(crate) const FOLDER: &str = "voter";
 const SEEDS_ASKED_EVERY: Duration = Duration::from_secs(1);
+/// Longer than a leader waits for a stopped voter before it has that learn anew.
+const RETURNS_WITHIN: Duration = Duration::from_secs(30);
 
 pub(crate) type Voter = Supervisor<Local>;
 
@@ -71,6 +73,20 @@ impl Voter {
     /// That of the catalog which this node follows.
     pub fn epoch(&self) -> u64 {
         self.known.lock().membership.history.epoch
+    }
+
+    /// A node that serves is taken for one that is back, and the next is restarted. So among few voters its own comes first.
+    pub async fn await_return(&self) {
+        let returning = async {
+            while self.known.lock().is_awaited() {
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        if timeout(RETURNS_WITHIN, returning).await.is_err() {
+            tracing::warn!(
+                "this node serves though its voter is not back; restart no other while missing_voters is above 0"
+            );
+        }
     }
 
     pub async fn stop(&self) {

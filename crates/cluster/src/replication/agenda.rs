@@ -27,6 +27,8 @@ pub(super) struct Agenda {
     pub fresh: BTreeSet<Segment>,
     /// What this node owes, and could not get.
     pub missing: BTreeSet<Segment>,
+    /// An epoch, and the files from before it was seen here that its catalog has not accounted for. See `given_up`.
+    pub disowned: Option<(u64, BTreeSet<Segment>)>,
     seen: Seen,
 }
 
@@ -34,6 +36,7 @@ pub(super) struct Agenda {
 #[derive(Default)]
 struct Seen {
     revision: Revision,
+    epoch: u64,
     map_stamp: Revision,
     names: usize,
     /// The keys of the superseded manifests that concerned this node.
@@ -47,7 +50,7 @@ impl Agenda {
     }
 
     pub fn needs_survey(&self, view: &View) -> bool {
-        view.map_stamp != self.seen.map_stamp || self.unsettled.len() > UNSETTLED_MAX
+        (view.map_stamp, view.epoch) != (self.seen.map_stamp, self.seen.epoch) || self.unsettled.len() > UNSETTLED_MAX
     }
 
     /// Whether there is anything for a pass to do. A manifest that is merely cached here can wait for one.
@@ -65,8 +68,8 @@ impl Agenda {
     /// Tells whether anything that concerns this node has changed since the last time.
     pub fn take_news(&mut self, view: &View) -> bool {
         let has_news = self.has_news(view);
-        let (revision, map_stamp) = (view.revision, view.map_stamp);
-        self.seen = Seen { revision, map_stamp, names: names(view).count(), superseded: concerning(view) };
+        let View { revision, epoch, map_stamp, .. } = *view;
+        self.seen = Seen { revision, epoch, map_stamp, names: names(view).count(), superseded: concerning(view) };
         has_news
     }
 

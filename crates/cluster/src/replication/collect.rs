@@ -55,6 +55,7 @@ impl Repair {
         if unnamed.is_empty() {
             agenda.spared = Part::default();
         }
+        let (all, unnamed) = (unnamed.len(), &self.without_disowned(view, agenda, unnamed).await?);
         let open = view.state.open_writes()?;
         let ended = unnamed.iter().filter(|it| it.write().0 <= view.revision && !open.contains(&it.write()));
         let Verdict { mut garbage, is_final } = self.judge(view, agenda, ended.copied().collect()).await?;
@@ -67,7 +68,32 @@ impl Repair {
             removed = removed.and(self.disk.remove(*segment).await);
         }
         let are_judged = tolerate(self.collect_given_up(view, agenda, unnamed).await) == Some(true);
+        let has_spared = has_spared || unnamed.len() < all;
         Ok(Verdict { garbage, is_final: tolerate(removed).is_some() && is_final && !has_spared && are_judged })
+    }
+
+    /// Leaves out what a member on the other side of a recovery may name. See [`super::given_up`].
+    async fn without_disowned(
+        &self,
+        view: &View,
+        agenda: &mut Agenda,
+        unnamed: &BTreeSet<Segment>,
+    ) -> Result<BTreeSet<Segment>> {
+        let earlier = agenda.disowned.take().filter(|(epoch, _)| *epoch == view.epoch);
+        if view.state.reunited >= view.epoch {
+            return Ok(unnamed.clone());
+        }
+        let files = match earlier {
+            Some((_, files)) => files,
+            None => {
+                let here = [self.disk.list().await?, self.disk.list_quarantined().await?].concat();
+                here.into_iter().filter(|it| !is_scratch(it)).collect()
+            }
+        };
+        let files = agenda.named.unlisted(files);
+        let verdict = self.judge(view, agenda, files.clone()).await;
+        let disowned = verdict.ok().filter(|it| it.is_final).map_or(files, |it| it.garbage);
+        Ok(unnamed - &agenda.disowned.insert((view.epoch, disowned)).1)
     }
 
     /// Finds (2) and (3) for files that `agenda.named` does not have.

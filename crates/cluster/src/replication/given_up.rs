@@ -4,6 +4,10 @@
 //! to begin, and `repair` leaves them until its revision has caught up. That is as well for an operator who has restored the
 //! wrong backup. But they may hold rows that are to be erased, so a purge *renounces* them.
 //!
+//! But a member that has not been heard since the recovery may be on another side, which has those writes and may yet be kept
+//! (`control::parting`). So until all are back or retired, unless the recovery is known to have lost nothing, a node keeps each file that the recovered catalog *disowns*: it was on the
+//! disk when this process first saw that catalog, and no manifest of that has reached it since.
+//!
 //! A write is registered before it stages anything. So a file that was here before a transaction began, and has a number above
 //! that transaction's revision, is of no write that the catalog knows. But the number is given out again, and that write may stage
 //! the very same bytes. So a file stays if this node has since been asked to keep any of that number.

@@ -11,6 +11,7 @@ pub(crate) mod manifests;
 pub(crate) mod names;
 pub(crate) mod repair;
 pub(crate) mod scratch;
+mod scrub;
 mod search;
 pub(crate) mod surplus;
 pub(crate) mod tree;

@@ -40,12 +40,10 @@ const SURVEY_EVERY: Duration = Duration::from_secs(30);
 /// A pass follows every change in the catalog that concerns the node, but not more often than this allows.
 const PASS_GAP: Duration = Duration::from_millis(500);
 const UNFINISHED_PASS_GAP: Duration = Duration::from_secs(2);
-/// What repair and scrubbing may take from a node that is also serving.
+/// What repair may take from a node that is also serving.
 const REPAIR_BYTES_A_SECOND: f64 = 48e6;
 /// A file costs calls and syncs however small it is, so it is paced as if it had so much at least.
 const FILE_BYTES_MIN: u64 = 256 << 10;
-const SCRUB_BYTES_A_SECOND: f64 = 8e6;
-const SCRUB_PAUSE: Duration = Duration::from_secs(600);
 const FETCHES_MAX: usize = 4;
 /// A pass verifies for so long, and copies for so long, and leaves the rest to the next. Garbage must not wait for it.
 const SLICE: Duration = Duration::from_secs(5);
@@ -440,26 +438,6 @@ impl Repair {
     async fn find_nowhere(&self, view: &View, segments: Vec<Segment>) -> BTreeSet<Segment> {
         let short = self.replicator.find_short(view, &segments, None).await;
         short.into_iter().filter(|(_, copies)| copies.is_empty()).map(|(segment, _)| segment).collect()
-    }
-
-    /// Reads every segment again, slowly, to find damage where nobody reads.
-    pub async fn keep_scrubbing(self: Arc<Self>) {
-        loop {
-            sleep(SCRUB_PAUSE).await;
-            if let Err(error) = self.scrub().await {
-                tracing::warn!(%error, "scrubbing failed");
-            }
-        }
-    }
-
-    async fn scrub(&self) -> Result<()> {
-        for segment in self.disk.list().await? {
-            if tolerate(self.disk.scrub(segment).await) == Some(false) {
-                self.wake();
-            }
-            sleep(Duration::from_secs_f64(segment.bytes() as f64 / SCRUB_BYTES_A_SECOND)).await;
-        }
-        Ok(())
     }
 }
 

@@ -94,6 +94,21 @@ async fn scrubbing_goes_on_past_a_file_that_cannot_be_opened() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn scrubbing_reaches_the_last_file_though_the_node_keeps_restarting() {
+    let world = loaded(5).await;
+    let last = *of_shards_on_victim(&world).last().unwrap();
+    // A pass then takes longer than the node lives.
+    let takes = 12 * MINUTE / world.segments_on(VICTIM).len() as u32;
+    world.harm(VICTIM, |machine| (machine.scrubs_take, machine.rotten) = (takes, [last].into()));
+    for _ in 0..8 {
+        sleep(5 * MINUTE).await;
+        world.kill(VICTIM);
+        world.start(VICTIM);
+    }
+    assert!(world.machines.lock()[VICTIM].rotten.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_manifest_that_no_disk_can_read_just_now_is_not_lost() {
     for nodes in [5, 1] {
         let world = loaded(nodes).await;

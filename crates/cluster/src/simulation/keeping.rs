@@ -16,9 +16,7 @@ use super::{
     CALM_BETWEEN_ROUNDS, HEALS_WITHIN, ROUNDS, await_copies, await_tidy, describe, fewest_copies, for_each_seed,
 };
 use super::{healthy, paused_runtime};
-use crate::catalog::lease::PINS_LISTED_MAX;
 use crate::catalog::{Keys, Transaction, record};
-use crate::control::parting::let_go;
 use crate::control::retirement::retire;
 use crate::node::Node;
 use crate::placement::COPIES;
@@ -582,7 +580,7 @@ async fn drop_name(node: &Node, name: &str) {
 
 #[tokio::test(start_paused = true)]
 async fn files_from_before_a_recovery_stay_while_a_node_may_be_on_its_other_side() {
-    for way_out in ["return", "retirement", "purge"] {
+    for way_out in ["return", "retirement"] {
         let world = loaded(7).await;
         let writer = node(&world, 0);
         let old = load(&writer, "old").await;
@@ -594,10 +592,12 @@ async fn files_from_before_a_recovery_stay_while_a_node_may_be_on_its_other_side
         sleep(MINUTE).await;
         let is_kept = |segment: &Segment| (0..6).any(|index| world.segments_on(index).contains(segment));
         assert!(old.iter().all(is_kept) && !new.iter().any(is_kept));
+        crate::replication::given_up::renounce(&writer.catalog).await.unwrap();
+        sleep(MINUTE).await;
+        assert!(old.iter().all(is_kept), "a purge frees them");
         match way_out {
             "return" => world.mend(),
-            "retirement" => retire(&writer.catalog, &address(6)).await.unwrap(),
-            _ => crate::replication::given_up::renounce(&writer.catalog).await.unwrap(),
+            _ => retire(&writer.catalog, &address(6)).await.unwrap(),
         }
         sleep(MINUTE).await;
         assert!(!old.iter().any(is_kept), "{way_out}");
@@ -606,7 +606,7 @@ async fn files_from_before_a_recovery_stay_while_a_node_may_be_on_its_other_side
 
 #[tokio::test(start_paused = true)]
 async fn what_had_a_name_when_a_voter_fell_silent_keeps_its_copies_while_that_may_be_recovered_from() {
-    for way_out in ["return", "retirement", "purge", "full disks"] {
+    for way_out in ["return", "retirement"] {
         let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, Some(Traffic::default())).await;
         let writer = node(&world, 6);
         let old = load(&writer, "old").await;
@@ -637,52 +637,17 @@ async fn what_had_a_name_when_a_voter_fell_silent_keeps_its_copies_while_that_ma
         assert!(old.iter().all(|segment| world.copies_of(segment) >= COPIES));
         assert!(new.iter().all(|segment| world.copies_of(segment) == 0));
         let catalog = &node(&world, 6).catalog;
+        crate::replication::given_up::renounce(catalog).await.unwrap();
+        (0..2).for_each(|index| world.fill_disk(index));
+        sleep(MINUTE).await;
+        assert!(old.iter().all(|segment| world.copies_of(segment) >= COPIES), "a purge or full disks free them");
         match way_out {
             "return" => world.mend(),
-            "retirement" => retire(catalog, &address(4)).await.unwrap(),
-            "purge" => crate::replication::given_up::renounce(catalog).await.unwrap(),
-            _ => (0..2).for_each(|index| world.fill_disk(index)),
+            _ => retire(catalog, &address(4)).await.unwrap(),
         }
         sleep(MINUTE / 4).await;
         assert!(old.iter().all(|segment| world.copies_of(segment) == 0), "{way_out}");
     }
-}
-
-/// There are more of them than a heartbeat lists, and the purged one lies among them.
-#[tokio::test(start_paused = true)]
-async fn what_a_purge_spares_stays_for_a_silent_voter_until_another_does_not() {
-    let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, Some(Traffic::default())).await;
-    let writer = node(&world, 6);
-    let (mut files, mut manifests) = (vec![], vec![]);
-    let names = Vec::from_iter((0..PINS_LISTED_MAX + 5).map(|number| number.to_string()));
-    for name in &names {
-        files.push(load(&writer, name).await);
-        manifests.push(writer.manifests.lookup(name).await.unwrap().unwrap().id());
-    }
-    sleep(MINUTE / 6).await;
-    world.kill(4);
-    sleep(MINUTE).await;
-    for name in &names {
-        drop_name(&writer, name).await;
-    }
-    let purge = async |purged: usize| {
-        let_go(&writer.catalog, &writer.manifests, |it| it.id() != manifests[purged]).await.unwrap();
-    };
-    let check = async |is_gone: fn(usize) -> bool| {
-        sleep(MINUTE / 4).await;
-        for (number, files) in files.iter().enumerate() {
-            let is_right = |copies| if is_gone(number) { copies == 0 } else { copies >= COPIES };
-            assert!(files.iter().all(|file| is_right(world.copies_of(file))), "{number}");
-        }
-    };
-    // Each would spare what the others let go.
-    purge(1).await;
-    join_all([2, 3].map(&purge)).await;
-    check(|number| (1..=3).contains(&number)).await;
-    purge(0).await;
-    check(|number| number <= 3).await;
-    world.mend();
-    check(|_| true).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -724,25 +689,6 @@ async fn a_disk_that_stalls_while_it_collects_keeps_nothing_on_the_others() {
     sleep(MINUTE).await;
     let others = world.nodes().into_iter().filter(|index| *index != rack[0]);
     assert!(others.flat_map(|index| world.segments_on(index)).all(|segment| !segments.contains(&segment)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_second_recovery_keeps_nothing_that_was_purged_before_it() {
-    let world = loaded(7).await;
-    let recover = |epoch: u64| world.catalog.lock().run(&Transaction::default().put(record::EPOCH, &epoch)).unwrap();
-    let writer = node(&world, 0);
-    let old = load(&writer, "old").await;
-    let reader = writer.manifests.lookup("old").await.unwrap();
-    world.kill(6);
-    sleep(MINUTE).await;
-    recover(1);
-    drop_name(&writer, "old").await;
-    crate::replication::given_up::renounce(&writer.catalog).await.unwrap();
-    sleep(MINUTE).await;
-    recover(2);
-    drop(reader);
-    sleep(MINUTE).await;
-    assert!(old.iter().all(|segment| world.copies_of(segment) == 0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -252,6 +252,10 @@ impl Disk for Port {
 
     async fn scrub(&self, segment: Segment) -> Result<bool> {
         self.fail_if(|machine| machine.stuck.contains(&segment))?;
+        let takes = self.world().machines.lock()[self.node].scrubs_take;
+        if !takes.is_zero() {
+            sleep(takes).await;
+        }
         self.on_disk(|machine| machine.rotten.remove(&segment).then(|| machine.disk.remove(&segment))).await?;
         self.holds(segment).await
     }

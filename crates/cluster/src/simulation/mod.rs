@@ -17,6 +17,7 @@ mod catalogs;
 mod client;
 mod crowds;
 mod delegates;
+mod erasing;
 mod forgetting;
 mod forks;
 mod gathering;

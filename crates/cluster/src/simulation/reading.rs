@@ -135,6 +135,28 @@ async fn a_superseded_version_is_repaired_while_it_is_held_though_it_is_yet_to_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_audit_that_waits_for_what_is_kept_for_a_dead_voter_is_late_and_misses_no_copy() {
+    let traffic = Some(super::traffic::Traffic::default());
+    let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, traffic).await;
+    let writer = node(&world, 6);
+    let kept = load(&writer, "table").await[0];
+    sleep(MINUTE).await;
+    world.kill(4);
+    sleep(MINUTE).await;
+    load(&writer, "table").await;
+    sleep(MINUTE).await;
+    let counts = async || {
+        let health = writer.monitor.health().await.unwrap();
+        (health.missing_copies, health.late_audits, health.under_replicated - health.missing_voters)
+    };
+    assert_eq!(counts().await, (0, 0, 0));
+    // No name lists it, so only the controller's node asks its holders, one of which is slow to read it.
+    let map = writer.catalog.view().map;
+    world.harm(machine_at(map.address(map.holders_of(&kept)[0])), |machine| _ = machine.unverified.insert(kept));
+    assert_eq!(counts().await, (0, 1, 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_readers_copy_of_a_shuffle_goes_with_the_others() {
     let world = loaded(7).await;
     let reader = rack(&world).1;

@@ -86,6 +86,8 @@ pub struct Machine {
     pub stuck: BTreeSet<Segment>,
     /// Those with damage that only scrubbing finds.
     pub rotten: BTreeSet<Segment>,
+    /// For each file.
+    pub scrubs_take: Duration,
     /// Those that its process has yet to read, which takes a minute for each.
     pub unverified: BTreeSet<Segment>,
     /// Those that its process has asked the disk about.
@@ -280,6 +282,7 @@ impl World {
             founders: self.founders,
             founding: Arc::default(),
             shard_count: if self.founders > 8 { 16 } else { 6 },
+            verified_within: crate::VERIFIED_WITHIN,
             unreachable_timeout: Duration::from_secs(10),
             busy_for: Arc::new(move || started.elapsed() * slowness / 2),
             other_clocks: Arc::new(move || {
@@ -302,7 +305,7 @@ impl World {
                         _ = node.context.failure.wait() => return world.kill(index),
                     }
                     if *world.empties_stores.lock() && index.is_multiple_of(2) {
-                        empty_store(&node.repair).await;
+                        empty_store(&node.repair, &node.catalog).await;
                     }
                 }
                 Err(_) if node.catalog.refusal().is_some() || node.context.failure.initialized() => {

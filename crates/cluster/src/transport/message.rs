@@ -124,6 +124,10 @@ pub(crate) enum Request {
         write: WriteId,
         edits: Vec<Relisting>,
     },
+    /// Answer with `Done` once a heartbeat has said that this node has seen the revision.
+    CatchUp(Revision),
+    /// An operator vouches that the disk of the retired node at this address is erased.
+    Erased(String),
 }
 
 impl Request {
@@ -283,6 +287,9 @@ pub(crate) struct Audit {
     pub missing_copies: u64,
     /// Some of those.
     pub lacking: Vec<Segment>,
+    /// Whether it ran out of time, so that the count is not final.
+    #[serde(default)]
+    pub is_late: bool,
 }
 
 /// How the whole cluster is.
@@ -296,7 +303,10 @@ pub struct Health {
     pub missing_copies: u64,
     /// How many voters the catalog lacks.
     pub missing_voters: u64,
-    /// The sum of the two.
+    /// How many nodes' copies could not be counted in time. Each may lack some.
+    #[serde(default)]
+    pub late_audits: u64,
+    /// The sum of the three.
     pub under_replicated: u64,
     /// Whether any one zone could fail now, and take neither data nor the catalog's quorum with it.
     pub survives_a_zone: bool,

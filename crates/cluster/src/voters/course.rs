@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::host::{Aside, Exit, Status};
-use super::known::Known;
+use super::known::{CALLED_WITHIN, Known};
 use super::membership::{MemberId, Membership, Report, Reports, VoterState};
 use super::resume::{Obstacle, may_return, who_resumes};
 use super::strangers::KEEP_FOLDER;
@@ -65,11 +65,13 @@ impl Known {
             let complaint = Action::Complain(format!("{problem}. {KEEP_FOLDER}"));
             return [complaint].into_iter().chain(strangers_run.then_some(Action::GiveWay)).collect();
         }
-        let resuming = who_resumes(membership, reports, self.peering.founders, waited, self.latest_mark());
-        let is_overdue = waited > FORGETS_AFTER && !membership.members.is_empty();
+        let resuming = who_resumes(membership, reports, waited, self.latest_mark());
+        let patience = if resuming == Err(Obstacle::Restarted) { CALLED_WITHIN } else { FORGETS_AFTER };
+        let is_overdue = waited > patience && !membership.members.is_empty();
         let obstacle = resuming.as_ref().err().filter(|it| is_overdue && **it != Obstacle::WaitingForSilent);
         let advice = obstacle.map(|obstacle| obstacle.advice(&self.peering.command("recover")));
-        self.doubt = advice.clone().filter(|_| matches!(obstacle, Some(Obstacle::Unproven { .. })));
+        self.doubt =
+            advice.clone().filter(|_| matches!(obstacle, Some(Obstacle::Unproven { .. } | Obstacle::Restarted)));
 
         let is_outdated = self.state != state
             || self.membership.members != membership.members
@@ -126,6 +128,14 @@ impl Known {
         }
     }
 
+    /// Has the log never vote again. Tells whether a recovery has kept all of it.
+    pub(super) fn refute_log(&mut self) -> bool {
+        let is_kept = |end| self.membership.history.has_kept(self.memory.log.epoch, end);
+        let is_kept = matches!(self.state, VoterState::Stopped(_, end) if is_kept(end));
+        (self.memory.log.is_refuted, self.memory.log.is_kept, self.state) = (true, is_kept, VoterState::Idle);
+        is_kept
+    }
+
     /// `state` is what etcd has left. A full disk or a port that is taken is an excuse, which says nothing against its log.
     pub(super) fn note_exit(&mut self, exit: &Exit, state: VoterState, is_excused: bool) {
         let quit_after = if let (Exit::Quit(ran_for), false) = (exit, is_excused) { Some(*ran_for) } else { None };
@@ -180,7 +190,7 @@ impl Known {
     pub(super) fn reason_to_keep_log(&self, state: VoterState) -> Option<Aside> {
         let log = &self.memory.log;
         match state {
-            _ if log.is_refuted || log.is_refounding => Some(Aside::Refuted),
+            _ if (log.is_refuted && !log.is_kept) || log.is_refounding => Some(Aside::Refuted),
             _ if log.is_learning => None,
             VoterState::Stopped(_, end) if log.is_within(end, &self.membership.history) => None,
             _ => Some(Aside::Unproven),

@@ -114,7 +114,7 @@ mod tests {
     /// It has settled each of these epochs up to an index of term 2.
     fn membership(epoch: u64, settled: &[(u64, u64)]) -> Membership {
         let settled = Extents(settled.iter().map(|&(epoch, index)| (epoch, LogEnd { term: 2, index })).collect());
-        Membership { as_of: 1, history: History { epoch, settled, reigns: Vec::new() }, ..Membership::default() }
+        Membership { as_of: 1, history: History { epoch, settled, ..History::default() }, ..Membership::default() }
     }
 
     fn knowing(membership: Membership, secured: Option<Mark>) -> Known {

@@ -92,7 +92,7 @@ impl Past {
             }
             reports.extend((are_wiped || testimony != Testimony::Missing).then(|| (id.to_string(), report)));
         }
-        who_resumes(&self.membership(newest(shown, lag)), &reports, 3, FORGETS_AFTER, None).is_ok()
+        who_resumes(&self.membership(newest(shown, lag)), &reports, FORGETS_AFTER, None).is_ok()
     }
 }
 
@@ -113,13 +113,7 @@ fn check_all_cold_starts(past: &Past) -> usize {
         for lag in [0, 1] {
             let voters = past.voters[newest(&shown, lag)];
             let has_write = (0..past.nodes).any(|node| voters >> node & 1 == 1 && shown[node].1 > write);
-            // Two images are a quorum of three voters, who are believed all the same if none is missing.
-            let is_here = |node: usize| voters >> node & 1 == 0 || shown[node].0 != Testimony::Missing;
-            let is_believed = voters.count_ones() == 3 && (0..past.nodes).all(is_here);
-            // So are they of four, if the removal of one is in a log and not yet in a list.
-            let is_believed =
-                is_believed || (past.voters[newest(&shown, 0)].count_ones() == 3 && (0..past.nodes).all(is_here));
-            if !has_write && !is_believed && past.can_end_in(&shown) {
+            if !has_write && past.can_end_in(&shown) {
                 dangerous += 1;
                 let resumes = [false, true].map(|are_wiped| past.resumes(&shown, lag, are_wiped));
                 assert_eq!(resumes, [false; 2], "{past:?} is forgotten by {shown:?}, with a lag of {lag}");
@@ -139,9 +133,14 @@ fn no_cold_start_forgets_a_write_though_two_nodes_are_on_old_images() {
 }
 
 #[test]
-fn after_any_history_a_power_cut_that_ruins_no_disk_needs_no_operator() {
+fn a_power_cut_that_ruins_no_disk_needs_an_operator_only_if_two_images_could_be_a_quorum() {
     for past in (5..=7).flat_map(|nodes| [0b111, 0b11111].map(|first| Past::all(nodes, first, 4))).flatten() {
         let shown = vec![(Testimony::FromDisk, past.steps.len()); past.nodes];
-        assert!([0, 1].iter().all(|lag| past.resumes(&shown, *lag, false)), "{past:?}");
+        for lag in [0, 1] {
+            let listed = past.steps.len() - lag;
+            let may_be_one_fewer = past.steps[listed..].iter().any(|step| *step != Step::Write);
+            let fewest = past.voters[listed].count_ones() - u32::from(may_be_one_fewer);
+            assert_eq!(past.resumes(&shown, lag, false), fewest > 3, "{past:?}, with a lag of {lag}");
+        }
     }
 }

@@ -31,6 +31,9 @@ pub(crate) struct History {
     /// How far the earlier epochs' marks are void. See `dispute`.
     #[serde(default)]
     pub settled: Extents,
+    /// The epoch and the end of the log from which this epoch goes on, if that was the best of all its voters'.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept: Option<(u64, LogEnd)>,
     /// The latest ones, oldest first.
     pub reigns: Vec<Reign>,
 }
@@ -53,6 +56,11 @@ impl History {
     pub fn begin(&mut self, reign: Reign) {
         self.reigns.push(reign);
         self.reigns.drain(..self.reigns.len().saturating_sub(REIGNS_KEPT));
+    }
+
+    /// Whether a log of an earlier epoch has nothing that the recovery has given up.
+    pub fn has_kept(&self, epoch: u64, end: LogEnd) -> bool {
+        self.kept.is_some_and(|(kept_epoch, kept_end)| epoch == kept_epoch && end <= kept_end)
     }
 
     /// Whether the mark is in this history, or will be unless it forks.

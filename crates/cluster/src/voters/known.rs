@@ -143,6 +143,13 @@ pub(crate) struct Recovery {
     /// Whether there is another log to go on from, should this one's database be damaged.
     #[serde(default)]
     pub has_fallback: bool,
+    /// See [`History::kept`].
+    pub kept: Option<(u64, LogEnd)>,
+    /// If no voter can have taken an acknowledged change with it: the most changes that any node has seen.
+    pub lossless_with: Option<u64>,
+    /// Whether nobody is there to give changes up, so that the nodes go on holding the catalog to what they have seen.
+    #[serde(default)]
+    pub is_unattended: bool,
 }
 
 /// What outlives the process, beside the membership.
@@ -164,6 +171,9 @@ pub(crate) struct OwnLog {
     pub is_learning: bool,
     /// It is of a history that has been given up, and never votes again.
     pub is_refuted: bool,
+    /// But the recovery that gave that history up went on from a log with all of this one.
+    #[serde(default)]
+    pub is_kept: bool,
     /// A recovery has begun to rewrite it, so only a recovery starts it.
     #[serde(default)]
     pub is_refounding: bool,
@@ -205,6 +215,15 @@ impl Known {
     pub(super) fn note_log(&mut self, log: Result<Option<(MemberId, LogEnd)>>) -> Result<VoterState> {
         self.is_log_unread = log.is_err();
         log.map(|log| self.memory.log.state(log)).inspect_err(|_| self.state = VoterState::Idle)
+    }
+
+    /// Whether the catalog would stop for an operator if one more node restarted, only because this one's voter has yet to return.
+    pub fn is_awaited(&self) -> bool {
+        let (voters, own) = (self.membership.voters().count(), &self.peering.address);
+        let is_member = self.membership.members.iter().any(|member| member.address == *own);
+        let is_short = self.map.as_ref().is_some_and(|map| voters < voters_wanted(map.node_count()));
+        let is_back = self.voting().votes_here && self.knows_its_log;
+        voters < voters_wanted(usize::MAX) && (is_member || is_short) && !is_back && !self.disk.cannot_resume
     }
 
     pub fn is_new(&self) -> bool {

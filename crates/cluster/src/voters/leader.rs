@@ -293,7 +293,7 @@ impl Known {
     pub(super) fn with_reign(&self, mut history: History, reign: Reign) -> History {
         history.epoch = history.epoch.max(self.memory.log.epoch);
         if let Some(recovery) = &self.recovery {
-            (history.epoch, history.settled) = (recovery.epoch, recovery.settled.clone());
+            (history.epoch, history.settled, history.kept) = (recovery.epoch, recovery.settled.clone(), recovery.kept);
         }
         history.begin(reign);
         history

@@ -7,15 +7,15 @@
 //! ```text
 //! A B C D E    A and B may be on images, but they alone decided nothing
 //! A B C D e    e is silent: while C and D were down, A, B and e may have added a node, and written with it
+//! A B C        A and B may be on images from before they added two nodes, and wrote with those
 //! ```
 //!
-//! So the blind must be fewer than a quorum. `journal/cold-start.md` has the whole argument, and `histories` holds the rule to
-//! a model.
+//! So the blind must be fewer than a quorum, however few the voters are. `journal/cold-start.md` has the whole argument, and
+//! `histories` holds the rule to a model.
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::FOUNDERS_WITHOUT_INIT_MIN;
-use crate::placement::{voters_for_a_change, voters_wanted};
+use crate::placement::voters_for_a_change;
 
 const OLD_IMAGES_MAX: usize = 2;
 
@@ -36,9 +36,6 @@ pub(crate) enum Testimony {
 /// Who is there, by the newest membership that any of them knows.
 pub(crate) struct Attendance {
     pub voters: Vec<Testimony>,
-    pub founders: usize,
-    /// How many nodes answer, with a vote or without.
-    pub nodes: usize,
     /// How many of the voters cannot start, and have more than those that can.
     pub ahead: usize,
     /// Whether a log has a change of members that the membership lacks.
@@ -51,17 +48,28 @@ pub(crate) struct Attendance {
 
 impl Attendance {
     pub fn proves_current(&self) -> bool {
-        let count = |testimony| self.voters.iter().filter(|voter| **voter == testimony).count();
-        let (voters, missing) = (self.voters.len(), count(Testimony::Missing));
-        let blind = missing + self.ahead + count(Testimony::FromDisk).min(OLD_IMAGES_MAX);
-        let is_last_membership = blind <= voters / 2 && !self.has_later_change;
-        // Of three voters or fewer no more can be asked, though two images would be their quorum. But a cluster that was founded
-        // with three has fewer only while they are being added. Two count as three if the node that is to be the third answers.
-        let seats = if voters == 2 { self.nodes } else { voters };
-        let are_all_here = missing == 0
-            && seats >= voters_wanted(self.founders.min(FOUNDERS_WITHOUT_INIT_MIN))
-            && (self.ahead == 0 || (blind < voters_for_a_change(voters) && !self.has_later_change))
-            && (self.covers_learners || !self.has_later_change);
-        count(Testimony::Founding) > 0 || (self.reaches_membership && (is_last_membership || are_all_here))
+        self.count(Testimony::Founding) > 0 || self.is_current_with(self.count(Testimony::FromDisk).min(OLD_IMAGES_MAX))
+    }
+
+    /// Whether every voter is there, and all that could be wrong is that their disks are images.
+    pub fn is_complete(&self) -> bool {
+        self.count(Testimony::Missing) + self.ahead == 0 && self.is_current_with(0)
+    }
+
+    fn is_current_with(&self, old_images: usize) -> bool {
+        let (voters, missing) = (self.voters.len(), self.count(Testimony::Missing));
+        let blind = missing + self.ahead + old_images;
+        let is_proven = if self.has_later_change {
+            // That change may have taken a vote away.
+            missing + self.ahead == 0 && self.covers_learners && 2 * old_images < voters
+        } else {
+            // One that cannot start still shows that these are the last members.
+            blind <= voters / 2 || (missing == 0 && old_images <= voters / 2 && blind < voters_for_a_change(voters))
+        };
+        self.reaches_membership && is_proven
+    }
+
+    fn count(&self, testimony: Testimony) -> usize {
+        self.voters.iter().filter(|voter| **voter == testimony).count()
     }
 }

@@ -42,6 +42,8 @@ pub(crate) enum Obstacle {
     Unproven {
         missing: Vec<String>,
     },
+    /// Every voter is there, but those that have restarted could be a quorum of old images.
+    Restarted,
     FormerQuorum,
     /// The best log counts its votes among more voters than can safely start.
     OpenChange,
@@ -77,6 +79,13 @@ impl Obstacle {
                  silent, have lost their disks or cannot start their voters: {}",
                 missing.join(", ")
             ),
+            Obstacle::Restarted => {
+                return format!(
+                    "the catalog does not start: the nodes that are here cannot prove that they have its latest changes, \
+                     since most of its few voters have restarted, and could be on old images of their disks. If they are on \
+                     their own disks, nothing is lost when you run {recover}"
+                );
+            }
             Obstacle::FormerQuorum => "does not start: too many logs are from before the voters were last changed",
             Obstacle::OpenChange => "does not start: it stopped while a voter was being removed, and elects no leader",
         };
@@ -91,7 +100,6 @@ impl Obstacle {
 pub(crate) fn who_resumes(
     membership: &Membership,
     reports: &BTreeMap<String, Report>,
-    founders: usize,
     waited: Duration,
     secured: Option<Mark>,
 ) -> Result<Vec<String>, Obstacle> {
@@ -131,9 +139,9 @@ pub(crate) fn who_resumes(
     if secured.is_some_and(|mark| !is_reached(mark.end())) {
         return Err(Obstacle::BehindWitness);
     }
-    let (attendance, missing) = attendance(membership, reports, founders, is_reached);
+    let (attendance, missing) = attendance(membership, reports, is_reached);
     if !attendance.proves_current() {
-        return Err(Obstacle::Unproven { missing });
+        return Err(if attendance.is_complete() { Obstacle::Restarted } else { Obstacle::Unproven { missing } });
     }
     stopped.retain(|&(Reverse(end), address, id)| {
         if secured.is_some_and(|mark| end < mark.end()) {
@@ -176,7 +184,6 @@ fn logs_with_open_change(membership: &Membership, reports: &BTreeMap<String, Rep
 fn attendance(
     membership: &Membership,
     reports: &BTreeMap<String, Report>,
-    founders: usize,
     is_reached: impl Fn(LogEnd) -> bool,
 ) -> (Attendance, Vec<String>) {
     // A log that cannot start, such as a learner's, may have the very write that the others lack.
@@ -195,8 +202,6 @@ fn attendance(
     let missing = membership.members.iter().filter(|member| !log_of(member).is_some_and(is_covered));
     let attendance = Attendance {
         voters: membership.voters().map(|it| log_of(it).map_or(Testimony::Missing, |it| it.testimony)).collect(),
-        founders,
-        nodes: reports.len(),
         ahead: logs.clone().filter(|report| !is_covered(report)).count(),
         has_later_change: logs.clone().any(|report| report.members_changed_at > membership.as_of),
         covers_learners: missing.clone().all(|member| !member.learner),
@@ -273,18 +278,18 @@ mod tests {
     }
 
     fn is_proven(reports: &Reports) -> bool {
-        let resuming = who_resumes(&membership(), reports, 5, FORGETS_AFTER, None);
+        let resuming = who_resumes(&membership(), reports, FORGETS_AFTER, None);
         assert!(matches!(resuming, Ok(_) | Err(Obstacle::Unproven { .. })), "{resuming:?}");
         resuming.is_ok()
     }
 
     fn at_once(reports: &Reports) -> Result<Vec<MemberId>, Obstacle> {
-        who_resumes(&membership(), reports, 5, Duration::ZERO, None).map(numbers)
+        who_resumes(&membership(), reports, Duration::ZERO, None).map(numbers)
     }
 
     fn at_last(reports: &Reports, secured_index: u64) -> Result<Vec<MemberId>, Obstacle> {
         let mark = Mark { epoch: 0, index: secured_index, reign: Reign { term: 1, after: 0, name: 7 } };
-        who_resumes(&membership(), reports, 5, FORGETS_AFTER, Some(mark)).map(numbers)
+        who_resumes(&membership(), reports, FORGETS_AFTER, Some(mark)).map(numbers)
     }
 
     #[test]
@@ -318,9 +323,9 @@ mod tests {
                 (report.members_changed_at, report.has_open_change) = (9, true);
             }
             let membership = Membership { as_of: 9, ..membership() };
-            assert_eq!(who_resumes(&membership, &reports, 5, Duration::MAX, None).map(numbers), fourth);
+            assert_eq!(who_resumes(&membership, &reports, Duration::MAX, None).map(numbers), fourth);
             of(&mut reports, 0).term += 1;
-            assert_eq!(who_resumes(&membership, &reports, 5, Duration::MAX, None), Err(Obstacle::OpenChange));
+            assert_eq!(who_resumes(&membership, &reports, Duration::MAX, None), Err(Obstacle::OpenChange));
         }
     }
 
@@ -367,19 +372,28 @@ mod tests {
     }
 
     #[test]
-    fn two_that_remember_three_nodes_may_be_on_images_from_before_there_were_five() {
-        let three = Membership { members: membership().members[..3].to_vec(), ..membership() };
-        let resumes = |reports: Reports| who_resumes(&three, &reports, 3, FORGETS_AFTER, None).is_ok();
-        let two = stopped(&[9; 2]);
-        assert!(resumes(stopped(&[9; 3])) && !resumes(two.clone()));
-        assert!(resumes(first_hand(two)));
+    fn three_voters_or_fewer_resume_only_if_no_quorum_of_them_has_restarted() {
+        for voters in 1..=3 {
+            let few = Membership { members: membership().members[..voters].to_vec(), ..membership() };
+            for restarted in 0..=voters {
+                let mut reports = first_hand(stopped(&[9; 3]));
+                (0..restarted as u64).for_each(|id| of(&mut reports, id).testimony = Testimony::FromDisk);
+                let obstacle = who_resumes(&few, &reports, FORGETS_AFTER, None).err();
+                assert_eq!(
+                    obstacle,
+                    (restarted >= few.quorum()).then_some(Obstacle::Restarted),
+                    "{restarted} of {voters}"
+                );
+            }
+        }
     }
 
     #[test]
-    fn two_voters_resume_beside_the_node_whose_voter_they_were_replacing() {
-        let two = Membership { members: membership().members[..2].to_vec(), ..membership() };
-        let resumes = |reports| who_resumes(&two, &reports, 3, FORGETS_AFTER, None).is_ok();
-        assert!(resumes(stopped(&[9; 3])) && !resumes(stopped(&[9; 2])));
+    fn two_that_remember_three_nodes_may_be_on_images_from_before_there_were_five() {
+        let three = Membership { members: membership().members[..3].to_vec(), ..membership() };
+        let obstacle = |reports: Reports| who_resumes(&three, &reports, FORGETS_AFTER, None).err();
+        assert_eq!(obstacle(stopped(&[9; 2])), Some(Obstacle::Unproven { missing: vec!["voter-2".into()] }));
+        assert_eq!(obstacle(first_hand(stopped(&[9; 2]))), None);
     }
 
     #[test]
@@ -388,13 +402,13 @@ mod tests {
         for (testimony, resumes) in [(Testimony::FromDisk, false), (Testimony::Founding, true)] {
             let mut reports = stopped(&[9]);
             of(&mut reports, 0).testimony = testimony;
-            assert_eq!(who_resumes(&first_voter, &reports, 5, Duration::ZERO, None).is_ok(), resumes);
+            assert_eq!(who_resumes(&first_voter, &reports, Duration::ZERO, None).is_ok(), resumes);
         }
     }
 
     #[test]
     fn three_old_logs_do_not_all_start_however_long_they_have_waited_for_the_best() {
-        let resuming = who_resumes(&membership(), &stopped(&[1, 1, 1, 9, 1]), 5, Duration::MAX, None);
+        let resuming = who_resumes(&membership(), &stopped(&[1, 1, 1, 9, 1]), Duration::MAX, None);
         assert_eq!(resuming.map(numbers), Ok(vec![3, 0, 1]));
     }
 

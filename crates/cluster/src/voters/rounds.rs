@@ -187,11 +187,12 @@ impl<H: Host> Supervisor<H> {
                     self.known.lock().state = state;
                 }
                 Action::Refute => {
-                    tracing::error!(
-                        "this node's voter stops for good, since its log lacks changes that were acknowledged, or the \
-                         catalog has been recovered from another. If no other voters take over, run `whatif cluster recover`"
-                    );
-                    self.note(|known| (known.memory.log.is_refuted, known.state) = (true, VoterState::Idle));
+                    if !self.note(Known::refute_log) {
+                        tracing::error!(
+                            "this node's voter stops for good, since its log lacks changes that were acknowledged, or the \
+                             catalog has been recovered from another. If no other voters take over, run `whatif cluster recover`"
+                        );
+                    }
                     self.halt(process).await?;
                 }
                 Action::Discard => {

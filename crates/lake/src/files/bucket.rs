@@ -26,7 +26,7 @@ use scheduler::await_store;
 use tokio::time::Instant;
 
 use super::selection::Selection;
-use super::{Content, File, Glob, Listing, NO_SUCH_FILE, Stores, odd_keys, table_folders, unreadable};
+use super::{Content, File, Glob, Listing, NO_SUCH_FILE, Stores, odd_keys, refusal, table_folders, unreadable};
 
 const MAX_CLIENTS: usize = 64;
 /// S3 asks its clients to slow down while it scales up, for far longer than the library's ten tries last.
@@ -335,9 +335,10 @@ impl HttpService for Strict {
         let refuse = |problem: &str| Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(problem)));
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let range = request.headers().get("range").and_then(|range| range.to_str().ok()).map(str::to_owned);
+        let token = refusal::token_of(&request);
         let response = await_store(self.execute_patiently(request)).await?;
         if !response.status().is_success() {
-            return Ok(response);
+            return Ok(refusal::cut(response, token.as_deref()).await);
         }
         if let Some(range) = range {
             let given = response.headers().get("content-range").and_then(|given| given.to_str().ok());

@@ -8,6 +8,7 @@ mod commits;
 mod local;
 mod odd_keys;
 mod paths;
+mod refusal;
 mod selection;
 mod table_folders;
 
@@ -254,20 +255,5 @@ pub fn on_s3(path: &str) -> Result<Option<(&str, &str)>> {
 
 /// Not an I/O error of ours: no other node would do better.
 pub fn unreadable(cause: impl std::fmt::Display) -> Error {
-    // After its code and its message, S3's refusal repeats the node's key and token.
-    let cause = cause.to_string();
-    let told = cause.split_inclusive("</Message>").next().unwrap_or_default();
-    Error::new(NO_SUCH_FILE, format!("could not read the files: {told}"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_refusal_does_not_repeat_the_credentials() {
-        let refusal = "<Error><Code>ExpiredToken</Code><Message>Expired.</Message><Token-0>secret</Token-0></Error>";
-        let told = unreadable(refusal).message;
-        assert!(told.contains("ExpiredToken") && !told.contains("secret"), "{told}");
-    }
+    Error::new(NO_SUCH_FILE, format!("could not read the files: {cause}"))
 }

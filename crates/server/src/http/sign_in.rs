@@ -41,7 +41,9 @@ async fn identify(server: &Server, headers: &HeaderMap, client: SocketAddr) -> R
     let read = |header| credentials(header).ok_or_else(|| refusal("the credentials cannot be read"));
     let credentials = headers.get(AUTHORIZATION).map(read).transpose()?;
     let name = credentials.as_ref().map_or(ADMINISTRATOR, |(name, _)| name);
-    if let Some(identity) = server.access.trusted(name).filter(|_| is_addressed_to_loopback(headers)) {
+    if is_addressed_to_loopback(headers)
+        && let Some(identity) = server.access.trusted(server.engine.cluster(), name).await
+    {
         return Ok(identity);
     }
     let Some((name, password)) = credentials else {

@@ -134,7 +134,7 @@ async fn sign_in(
     if !is_encrypted && !server.access.is_loopback() {
         return Err(refusal("this node demands TLS").with_hint("Connect with sslmode=verify-full.").into());
     }
-    let identity = match server.access.trusted(&name) {
+    let identity = match server.access.trusted(server.engine.cluster(), &name).await {
         Some(identity) => identity,
         None => authenticate(server, socket, &name, is_encrypted, client).await?,
     };

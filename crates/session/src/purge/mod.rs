@@ -2,19 +2,18 @@
 //!
 //! They can still be in three places: the older versions that captures pin, the statistics of the current one, and the
 //! captures' own terms. One commit sees to the first two, and bars any capture that is being made from an older version.
-//! Then each capture of the table is refreshed.
+//! Then each capture of the table is refreshed. The purge succeeds only if every disk has heard of all that.
 //!
 //! The captures are pending from before the commit until the end, so that the purge is not seen as settled while it is half
 //! done. If the commit's outcome is unknown, or the node dies, it is finished without its client (`unattended`).
 
 mod unattended;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use algebra::Distribution;
 use capture::build;
-use cluster::Snapshot;
+use cluster::Unreached;
 use exact::{Code, Error, Expr, Function, Result, Value};
 use language::{Name, is_temporary};
 use load::Loader;
@@ -75,16 +74,34 @@ async fn refresh_captures(call: &Call, purged: &[PinnedTable]) -> Result<()> {
             Ok(()) => {}
         }
     }
-    if let Err(error) = release_files(call, purged).await {
-        first_failure.get_or_insert(not_refreshed("the disks", error));
-    }
     if purged.iter().any(|next| is_temporary(&next.name)) && call.transaction.temporary.has_unused_files() {
         let error = Error::new(Code::PURGED_IN_PART, "this session's temporary files may still hold deleted rows");
         first_failure.get_or_insert(error.with_hint("DISCARD TEMP removes them, with all of its temporary tables."));
     }
     first_failure.map_or(Ok(()), Err)?;
     check_all_is_readable(call).await?;
+    check_all_disks_are_reached(call, purged).await?;
     if are_failures_erased { Ok(()) } else { Err(failures_stay()) }
+}
+
+async fn check_all_disks_are_reached(call: &Call, purged: &[PinnedTable]) -> Result<()> {
+    if purged.iter().all(|next| is_temporary(&next.name)) {
+        return Ok(());
+    }
+    let unreached = call.dataflow.cluster.unreached_disks().await.map_err(from_cluster);
+    let Unreached { away, retired } = unreached.map_err(|error| not_refreshed("the disks", error))?;
+    let (nodes, state, hint) = match (away.is_empty(), retired.is_empty()) {
+        (true, true) => return Ok(()),
+        (false, _) => (away, "are away", "All else is purged. Start those nodes or retire them, and purge again."),
+        (true, false) => (
+            retired,
+            "were retired with their disks unerased",
+            "All else is purged. Erase each of those disks, say so with `whatif cluster vouch`, and purge again.",
+        ),
+    };
+    let message =
+        format!("deleted rows may stay on disks, since these nodes {state}: {}", Vec::from_iter(nodes).join(", "));
+    Err(Error::new(Code::PURGED_IN_PART, message).with_hint(hint))
 }
 
 /// What cannot be read may be a capture of the table. And a lost manifest or list keeps others' files from being collected.
@@ -115,7 +132,9 @@ struct SecondHalf {
 }
 
 async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<SecondHalf> {
-    release_files(call, purged).await?;
+    if purged.iter().any(|next| !is_temporary(&next.name)) {
+        call.dataflow.cluster.renounce_given_up_files().await.map_err(from_cluster)?;
+    }
     // Version 0.2 stored the whole message of a failure.
     let shortened = call.dataflow.cluster.shorten_failures(Error::before_any_value).await;
     let are_failures_erased = shortened.map_err(from_cluster)?;
@@ -124,20 +143,6 @@ async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<Second
         tracing::warn!("{}", failures_stay().message);
     }
     Ok(SecondHalf { captures: captures_from_before(&afresh(call).transaction, purged).await?, are_failures_erased })
-}
-
-/// Has the cluster keep no files for another catalog. That is due again after the refreshes, since a node may fall silent during them.
-///
-/// Only the older versions of other tables are spared, and only while those exist, so that they can be purged in their turn.
-async fn release_files(call: &Call, purged: &[PinnedTable]) -> Result<()> {
-    if purged.iter().all(|next| is_temporary(&next.name)) {
-        return Ok(());
-    }
-    let entries = afresh(call).transaction.entries().await.unwrap_or_default();
-    let is_other = |entry: &&Arc<Entry>| entry.kind() == Kind::Table && purged.iter().all(|next| next.id != entry.id);
-    let others = BTreeSet::from_iter(entries.iter().filter(is_other).map(|entry| entry.id));
-    let spares = |manifest: &Snapshot| Entry::of(manifest).is_ok_and(|old| others.contains(&old.id));
-    call.dataflow.cluster.renounce_given_up_files(spares).await.map_err(from_cluster)
 }
 
 /// Those that were made from older versions than these.

@@ -26,7 +26,7 @@ use tables::{
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::{afresh, begin_second_half, captures_from_before, is_from_before, refresh, release_files};
+use super::{afresh, begin_second_half, captures_from_before, is_from_before, refresh};
 use crate::engine::Engine;
 use crate::session::Session;
 
@@ -246,12 +246,12 @@ pub(crate) async fn take_over_restored(call: &Call, purges: &[(String, Purge)], 
 async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Vec<String> {
     let unattended = || Interrupt::new(&Canceller::default(), None);
     call.interrupt = unattended();
-    let (made, captures) = loop {
+    let captures = loop {
         if is_settled(&call, purged).await == Ok(true)
             && let Ok(made) = made_of(&call, purged).await
             && let Ok(second_half) = begin_second_half(&call, &made).await
         {
-            break (made, second_half.captures);
+            break second_half.captures;
         }
         sleep(LOOK_AGAIN_AFTER).await;
     };
@@ -270,9 +270,6 @@ async fn finish(mut call: Call, sent_by: &str, purged: &[PinnedTable]) -> Vec<St
                 sleep(LOOK_AGAIN_AFTER).await;
             }
         }
-    }
-    while release_files(&call, &made).await.is_err() {
-        sleep(LOOK_AGAIN_AFTER).await;
     }
     left
 }

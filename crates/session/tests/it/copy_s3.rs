@@ -126,7 +126,8 @@ async fn read(
 
 async fn write(State(bucket): State<Shared>, Path(key): Path<String>, content: bytes::Bytes) -> Response {
     if bucket.lock().unwrap().has_expired() {
-        return StatusCode::FORBIDDEN.into_response();
+        let refusal = "<Error><Code>ExpiredToken</Code><Message>Expired.</Message><Token-0>secret</Token-0></Error>";
+        return (StatusCode::FORBIDDEN, refusal).into_response();
     }
     let Bucket { objects, before_write, .. } = &mut *bucket.lock().unwrap();
     let is_answer_lost = before_write.as_mut().is_some_and(|meddle| meddle(objects, &key));
@@ -378,6 +379,14 @@ async fn an_export_that_is_refused_only_when_it_is_repeated_is_in_doubt() {
     let export = "COPY (SELECT 'new') TO 's3://lake/t/a' (OVERWRITE)";
     assert_eq!(client.code(export).await, "40003");
     assert_eq!(client.code(export).await, "58000");
+}
+
+#[tokio::test]
+async fn a_refused_write_does_not_repeat_the_nodes_token() {
+    let (_node, mut client, bucket) = start(&[("t/a", b"old")], 0).await;
+    bucket.lock().unwrap().expires_with = Some("t/a");
+    let told = client.try_run("COPY (SELECT 'new') TO 's3://lake/t/a' (OVERWRITE)").await.unwrap_err().message;
+    assert!(told.contains("ExpiredToken") && !told.contains("secret"), "{told}");
 }
 
 #[tokio::test]

@@ -3,10 +3,12 @@
 //! ```text
 //! DIR/cluster.json   each node's address for clients, folder, process and command
 //! DIR/credentials/   outside the nodes' folders, so that a node can lose its own
+//! DIR/credentials/roll/   an empty file for each node that has started with those, named by its peer address
 //! DIR/node-N/        all the state of node N
 //! DIR/node-N.log
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
@@ -15,7 +17,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cluster::{FOUNDERS_WITHOUT_INIT_MIN, PEER_PORTS, Remote};
+use cluster::{FOUNDERS_WITHOUT_INIT_MIN, PEER_PORTS, Recovered, Remote};
 use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
@@ -25,6 +27,7 @@ use tokio::time::{Instant, sleep};
 
 const DESCRIPTION: &str = "cluster.json";
 const CREDENTIALS: &str = "credentials";
+const ROLL: &str = "roll";
 const SEEDS: usize = 5;
 const START_WITHIN: Duration = Duration::from_secs(300);
 const REPORT_AFTER: Duration = Duration::from_secs(35);
@@ -84,6 +87,7 @@ pub async fn up(flags: &UpFlags) -> Result<()> {
     if !cluster::has_credentials(&credentials)? {
         cluster::make_credentials(&credentials, &[])?;
     }
+    fs::create_dir_all(credentials.join(ROLL))?;
     let mut children = Vec::new();
     if let Err(error) = start(&folder, &mut description, &mut children).await {
         for mut child in children {
@@ -149,7 +153,37 @@ async fn start(folder: &Path, description: &mut Description, children: &mut Vec<
     tokio::select! {
         served = await_service(folder, &description.nodes) => served,
         failed = watch_for_exits(children, &description.nodes) => failed,
+        Err(error) = recover(folder, &description.nodes), if !is_fresh => Err(error),
     }
+}
+
+/// Has a node that is started with the credentials of `up` be known to that, though it was started by hand.
+pub fn sign_roll(credentials: &Path, peer: &str) {
+    let roll = credentials.join(ROLL);
+    if roll.is_dir()
+        && let Err(error) = File::create(roll.join(peer)).and_then(|_| File::open(&roll)?.sync_all())
+    {
+        tracing::debug!(%error, "this node is not on the roll of `whatif cluster up`");
+    }
+}
+
+/// A few voters cannot tell whether the cluster has had more nodes than they remember. The roll can, so once all of those answer,
+/// the catalog is recovered. If anything else is amiss, the nodes' logs ask for an operator.
+async fn recover(folder: &Path, nodes: &[Node]) -> Result<()> {
+    let credentials = folder.join(CREDENTIALS);
+    let (retired, staying): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| cluster::has_retired(&node.data));
+    let Some(first) = staying.first() else { return Ok(()) };
+    let mut all = BTreeSet::from_iter(staying.iter().map(|node| node.peer.clone()));
+    for entry in fs::read_dir(credentials.join(ROLL))? {
+        all.insert(entry?.file_name().to_string_lossy().into_owned());
+    }
+    all.retain(|peer| retired.iter().all(|node| node.peer != *peer));
+    match Remote::new(&first.peer, Some(&credentials))?.recover_unattended(Vec::from_iter(all)).await {
+        Ok(Recovered::Refounded { from, .. }) => eprintln!("The catalog goes on from the log of {from}."),
+        Ok(_) => {}
+        Err(error) => eprintln!("The catalog was not recovered: {error}"),
+    }
+    Ok(())
 }
 
 async fn await_service(folder: &Path, nodes: &[Node]) -> Result<()> {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cluster::{Config, Initialised, Peering, Remote};
+use cluster::{Config, Initialised, Peering, Remote, VERIFIED_WITHIN};
 
 use crate::node::NodeFlags;
 use crate::process;
@@ -49,7 +49,19 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "DIR")]
         credentials: Option<PathBuf>,
     },
-    /// Restart a catalog that has lost its quorum for good, or accept one that was restored, and say what is gone
+    /// Say that the disk of a node which was retired while it was dead is erased. Until then, PURGE gives WI004
+    Vouch {
+        /// The peer address that the node had
+        #[arg(value_name = "HOST:PORT")]
+        node: String,
+        /// The peer address of a node to ask
+        #[arg(long, value_name = "HOST:PORT")]
+        via: String,
+        /// The folder with the cluster's credentials
+        #[arg(long, value_name = "DIR")]
+        credentials: Option<PathBuf>,
+    },
+    /// Start a catalog that cannot prove itself current, as after a cold start of four nodes or fewer, or accept one that was restored, and say what is gone
     Recover(recover::RecoverFlags),
     /// Make a new cluster's credentials. Copy the folder to every node, and keep it secret but for ca.pem
     Credentials {
@@ -74,6 +86,11 @@ pub fn run(command: ClusterCommand) -> Result<()> {
             ClusterCommand::Retire { node, via, credentials } => {
                 Remote::new(via.as_ref().unwrap_or(&node), credentials.as_deref())?.retire(&node).await?;
                 println!("{node} is retiring; it leaves whatif.nodes when others have its shards");
+                println!("If it is dead, then erase its disk and run `whatif cluster vouch {node}`, for PURGE's sake.");
+            }
+            ClusterCommand::Vouch { node, via, credentials } => {
+                Remote::new(&via, credentials.as_deref())?.vouch(&node).await?;
+                println!("The disk of {node} counts as erased.");
             }
             ClusterCommand::Recover(flags) => recover::recover(&flags).await?,
             ClusterCommand::Credentials { folder, hosts } => cluster::make_credentials(&folder, &hosts)?,
@@ -118,6 +135,16 @@ pub struct ClusterFlags {
     /// How long a statement waits for a shard or the catalog before it is refused
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     unreachable_timeout_s: u32,
+    /// A file counts as a copy only if it was read whole so lately. The node reads all its files often enough
+    #[arg(long, value_name = "SECONDS", default_value_t = VERIFIED_WITHIN.as_secs(), value_parser = clap::value_parser!(u64).range(10..))]
+    verified_within_s: u64,
+}
+
+/// To be called before the node can join.
+pub fn announce(node: &NodeFlags) {
+    if let Some((credentials, peer)) = node.credentials.as_ref().zip(node.cluster.peer.as_ref()) {
+        local::sign_roll(credentials, peer);
+    }
 }
 
 pub fn config(node: &NodeFlags) -> Config {
@@ -136,6 +163,7 @@ pub fn config(node: &NodeFlags) -> Config {
         data: node.data.clone(),
         shards: flags.shards,
         unreachable_timeout: Duration::from_secs(flags.unreachable_timeout_s.into()),
+        verified_within: Duration::from_secs(flags.verified_within_s),
         label: node.sql.clone(),
         peering,
         advice: Default::default(),

@@ -13,9 +13,14 @@ use crate::voters::await_some;
 
 /// Runs one of `whatif cluster`'s commands, and gives what it has said.
 fn order(service: &Service, command: &str, via: &str) -> Result<String> {
+    order_with(service, &[command], via)
+}
+
+/// The same for one that has arguments.
+pub fn order_with(service: &Service, words: &[&str], via: &str) -> Result<String> {
     let credentials = service.data(0).with_file_name("credentials");
     let mut order = Command::new(WHATIF);
-    order.args(["cluster", command, "--via", via]);
+    order.arg("cluster").args(words).args(["--via", via]);
     if credentials.try_exists().unwrap() {
         order.arg("--credentials").arg(credentials);
     }

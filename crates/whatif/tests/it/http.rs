@@ -43,6 +43,10 @@ impl Http {
         self.request(&format!("GET {path} HTTP/1.1\r\nHost: {}", self.address), "")
     }
 
+    pub fn get_with(&self, path: &str, header: &str) -> (u16, String) {
+        self.request(&format!("GET {path} HTTP/1.1\r\nHost: {}\r\n{header}", self.address), "")
+    }
+
     fn post(&self, host: &str, content_type: &str, body: &Value) -> (u16, Value) {
         let head = format!("POST /api/sql HTTP/1.1\r\nHost: {host}\r\nContent-Type: {content_type}");
         let (status, body) = self.request(&head, &body.to_string());

@@ -1,8 +1,8 @@
-"""whatif.health counts a rotten copy until something reads it.
+"""whatif.health counted a rotten copy until something read it, however long that took.
 
-Promise (promises/list.md, P47): `under_replicated` is 0 exactly when everything has all its copies.
+Promise (promises/list.md, P47): `under_replicated` is 0 exactly when everything has all its copies, each verified within the period.
 What happens: a bit flips in one node's copy of a table. For 20 s nothing is said to be missing, and nothing is repaired.
-Cause: rot leaves no trace, and the scrub (crates/cluster/src/replication/repair.rs) rests ten minutes before each pass.
+Cause: rot leaves no trace, and nothing bounded the time until the scrub read the file again.
 """
 import mmap
 import os
@@ -18,7 +18,7 @@ def on_the_disk(path):
         return file.read()
 
 
-cluster = lab.Cluster(n=3, flags=["--memory-mib", "512"])
+cluster = lab.Cluster(n=3, flags=["--memory-mib", "512", "--verified-within-s", "10"])
 lab.mount_disk(cluster.data(2))
 with cluster:
     lab.must(db := cluster.connect(), "CREATE TABLE t AS SELECT md5(i::text) FROM generate_series(1, 20000) i")

@@ -1,0 +1,100 @@
+//! What a purge is told of the disks that it has not reached, and what waits for the other side of a recovery.
+
+use rand::SeedableRng;
+use tokio::time::sleep;
+
+use super::keeping::{MINUTE, load, loaded, node};
+use super::traffic::Traffic;
+use super::world::{World, address};
+use crate::Unreached;
+use crate::catalog::{Keys, Transaction, record};
+use crate::control::erasure::{unreached, vouch};
+use crate::control::retirement::retire;
+use crate::placement::COPIES;
+use crate::replication::given_up::renounce;
+
+/// Those that are away, and those that were retired.
+async fn listed(world: &World) -> [Vec<String>; 2] {
+    let asker = node(world, 0);
+    let Unreached { away, retired } = unreached(&asker.catalog, &asker.peers).await.unwrap();
+    [away, retired].map(Vec::from_iter)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_nodes_disk_is_unreached_from_its_death_until_an_operator_vouches_for_it() {
+    for (dead, is_struck_off) in [(4, true), (6, true), (6, false)] {
+        let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, Some(Traffic::default())).await;
+        let (catalog, at) = (&node(&world, 0).catalog, address(dead));
+        assert_eq!(listed(&world).await, [[""; 0]; 2]);
+        world.kill(dead);
+        // The map has it as up at first.
+        for _ in 0..2 {
+            assert_eq!(listed(&world).await, [vec![at.clone()], vec![]]);
+            assert!(vouch(catalog, &at).await.is_err());
+            sleep(MINUTE).await;
+        }
+        retire(catalog, &at).await.unwrap();
+        assert_eq!(listed(&world).await, [vec![], vec![at.clone()]]);
+        if is_struck_off {
+            sleep(MINUTE).await;
+            assert!(catalog.view().map.find(&at).is_none());
+            assert_eq!(listed(&world).await, [vec![], vec![at.clone()]]);
+        }
+        vouch(catalog, &at).await.unwrap();
+        assert_eq!(listed(&world).await, [[""; 0]; 2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_retired_while_away_vouches_for_itself_when_it_has_emptied_its_disk() {
+    let world = loaded(7).await;
+    world.kill(6);
+    retire(&node(&world, 0).catalog, &address(6)).await.unwrap();
+    sleep(2 * MINUTE).await;
+    assert_eq!(listed(&world).await, [vec![], vec![address(6)]]);
+    world.start(6);
+    sleep(MINUTE).await;
+    assert!(world.segments_on(6).is_empty());
+    assert_eq!(listed(&world).await, [[""; 0]; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_vouches_for_the_disk_of_a_node_that_runs() {
+    let world = loaded(7).await;
+    let catalog = &node(&world, 0).catalog;
+    retire(catalog, &address(6)).await.unwrap();
+    assert!(vouch(catalog, &address(6)).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_of_a_change_that_a_recovery_lacks_stay_while_a_node_may_be_on_its_other_side() {
+    for way_out in ["return", "retirement"] {
+        let world = loaded(7).await;
+        sleep(MINUTE).await;
+        let lagging = world.catalog.lock().clone();
+        let later = load(&node(&world, 0), "later").await;
+        let stop_all = async || {
+            world.nodes().into_iter().for_each(|index| world.kill(index));
+            sleep(MINUTE).await;
+        };
+        let start_all_but_one = async || {
+            (0..6).for_each(|index| world.start(index));
+            sleep(2 * MINUTE).await;
+        };
+        stop_all().await;
+        *world.catalog.lock() = lagging;
+        world.catalog.lock().run(&Transaction::default().put(record::EPOCH, &1u64)).unwrap();
+        start_all_but_one().await;
+        let copies = |segment| (0..6).filter(|index| world.segments_on(*index).contains(segment)).count();
+        renounce(&node(&world, 0).catalog).await.unwrap();
+        stop_all().await;
+        start_all_but_one().await;
+        assert!(later.iter().all(|segment| copies(segment) >= COPIES - 1));
+        match way_out {
+            "return" => world.mend(),
+            _ => retire(&node(&world, 0).catalog, &address(6)).await.unwrap(),
+        }
+        sleep(MINUTE).await;
+        assert!(later.iter().all(|segment| copies(segment) == 0), "{way_out}");
+    }
+}
