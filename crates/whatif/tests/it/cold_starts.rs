@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bench::{Connection, Login, Service, free_ports};
 
 use crate::WHATIF;
+use crate::access::sign_in;
 use crate::asking::order_with;
 use crate::cluster::{await_answer, await_health, factors, peer_address, start};
 use crate::voters::await_some;
@@ -46,7 +47,8 @@ impl Drop for Up {
     }
 }
 
-/// Three nodes, stopped and put back on images from when `t` had one row, and the two that had joined them before it got two.
+/// Three nodes, stopped and put back on images, and the two that had joined them before a user was made. A user is in the catalog
+/// alone, whereas all copies of a file could be on those three.
 fn on_old_images() -> Result<(Service, Service)> {
     let mut service = Service::start(WHATIF, 3)?;
     service.connect(0)?.execute("CREATE TABLE t AS SELECT 1 AS n")?;
@@ -72,7 +74,7 @@ fn on_old_images() -> Result<(Service, Service)> {
     let mut later = Service::stopped(folder, commands)?;
     (0..2).try_for_each(|node| later.restart(node))?;
     await_answer(&service, 0, "SELECT count(*) FROM whatif.nodes WHERE voter", "5")?;
-    service.connect(0)?.execute("SET unreachable_timeout = '60s'; INSERT INTO t VALUES (2)")?;
+    service.connect(0)?.execute("SET unreachable_timeout = '60s'; CREATE USER later PASSWORD 'x'")?;
     await_health(&service, 0)?;
 
     (0..2).try_for_each(|node| later.kill(node))?;
@@ -91,8 +93,8 @@ fn three_old_images_wait_for_the_nodes_that_know_better() -> Result<()> {
     assert!(count(&service).is_err(), "an old catalog answers");
 
     (0..2).try_for_each(|node| later.restart(node))?;
-    assert_eq!(await_some(|| count(&service).ok())?, "2");
-    Ok(())
+    await_some(|| count(&service).ok())?;
+    sign_in(&service, "later", Some("x")).map(drop).map_err(anyhow::Error::msg)
 }
 
 #[test]
@@ -106,8 +108,8 @@ fn a_recovery_from_old_images_gives_way_to_the_nodes_that_know_better() -> Resul
     let given_up = ["recover", "--give-up", &via];
     let later_peer = later.log().split("\"address\":\"").nth(1).and_then(|it| it.split('"').next()).map(str::to_owned);
     order_with(&service, &given_up, &later_peer.context("no log has an address")?)?;
-    assert_eq!(await_some(|| count(&service).ok())?, "2");
-    Ok(())
+    await_some(|| count(&service).ok())?;
+    sign_in(&service, "later", Some("x")).map(drop).map_err(anyhow::Error::msg)
 }
 
 #[test]
