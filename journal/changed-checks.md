@@ -186,3 +186,16 @@ A tester (a model) who wrote none of them found the first six stricter. Another 
 `promises/planted/run` was stopped after ten of its eighteen bugs, on a busy machine and a build with little optimisation. Each drew its complaint: `skipped-sync`, `two-copies`,
 `shard-left-out`, `voter-without-catching-up`, `commit-in-one-zone`, `lease-from-the-answer`, `mask-unseen`, `terms-unmasked`, `layer-left-out` and `level-of-an-old-version`.
 The lease's control was not run. An eleventh, `restore-shows-its-lots`, is unproved: its control broke P86 too, since the check then left the name `order` unquoted.
+
+## Silent voters, cold starts and the scrub in 0.6
+
+No second reader has seen these yet.
+
+| Check | Change |
+|---|---|
+| `simulation/keeping.rs` | A purge and full disks were two more ways to free what is kept for another side. Now the files must outlast both, and then go by a return or a retirement as before. The two tests of what a purge spared or had freed went with that mechanism. |
+| `voters/histories.rs`, the tests of `voters/resume.rs` | The model no longer excuses three voters. A power cut must resume by itself exactly where two images cannot be a quorum. Two tests that expected a few restarted voters to resume expect the refusal. |
+| `bench::Service` | While it waits for a node, it runs `cluster recover` if a log says that most of a few voters have restarted. It heeds no other request. `cold_starts.rs` demands that a rolling restart meets none. |
+| `recover_overlooks_what_nodes_have_seen`, `restore_drill_takes_the_originals_rows`, `small_full_disks_never_start_again`, `folders_do_not_start_at_new_addresses` | Each gives `cluster recover` after it has restarted all three nodes. |
+| `giving_a_side_up_loses_files_that_it_had_replaced`, and the two scripts that run it | A purge on the cut side may give `WI004`. The verdict on the table is as before. |
+| `health_counts_a_rotten_copy` | Its nodes have a period of 10 s. With the default of seven days it would still show. |
