@@ -1,31 +1,24 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1119 are mended, and 62 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1128 are mended, and 55 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [Giving a side up can leave unreadable what that side has freed, to erase rows or to make room](given_up_side_frees_files_to_erase_or_make_room.md) | lost |
-| [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | lost |
 | [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
-| [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
-| [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
-| [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | wrong |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
 | [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | wrong |
 | [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
-| [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [Every write waits for four or more nodes behind one firewall](every_write_waits_for_four_nodes_behind_one_firewall.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
-| [After a recovery or a zone's loss, `whatif.health` can keep counting one missing copy](health_misses_one_copy_after_a_recovery.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [On starved cores, writes can wait 30 s for a lossy zone to step aside](lossy_zone_steps_aside_late.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
@@ -107,6 +100,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1119 are mended
 | [After the catalog had forgotten, a node with an older view deleted the files of new writes](forgotten_view_collects_new_writes.md) | A node that has not reached the catalog for 19 s collects nothing until it does. |
 | [An analyst could fill etcd's quota, and the cluster never answered again](full_etcd_quota_kills_cluster.md) | One more entry a second in the voters' log. |
 | [`recover --give-up` loses a table from before the split, if the side that is given up had truncated it](give_up_loses_a_table_that_the_other_side_reloaded.md) | After a recovery, dropping older data makes no room until the lost nodes are back or retired. |
+| [Giving a side up can leave unreadable what that side has freed, to erase rows or to make room](given_up_side_frees_files_to_erase_or_make_room.md) | Beside a dead voter, an operator must retire it before a purge succeeds, or a drop of older data makes room. |
 | [Giving a side up can leave a table from before the cut unreadable](giving_a_side_up_loses_files_that_it_had_replaced.md) | Until a dead voter is back or retired, what is dropped or replaced of the data from before keeps its space, and is repaired like the rest. |
 | [With three catalogs, `--give-up` gave up both others](giving_one_side_up_voids_a_third.md) |  |
 | [After a cluster grows past 24 nodes, files that no name lists are never repaired, and an open transaction loses them](growth_past_a_group_strands_unnamed_files.md) | A file that is in use and truly lost is searched for in each pass of repair. Searches share their sweeps. |
@@ -128,7 +122,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1119 are mended
 | [One passing error of the disk while a lone node starts makes it replace its catalog with an empty one](passing_error_at_start_replaces_a_lone_nodes_catalog.md) | A start fails on such an error, and must be tried again. A node whose log stays unreadable must be stopped before a recovery. |
 | [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
 | [After a `PURGE`, no files were kept for a silent voter](purge_before_a_cut_lets_the_other_sides_files_go.md) |  |
-| [Giving a side up left a table unreadable, if that side had purged another](purge_on_a_given_up_side_frees_other_tables_files.md) | A purge reads all entries twice more. Beside a dead voter, it no longer frees the space of other tables' older versions. |
+| [Giving a side up left a table unreadable, if that side had purged another](purge_on_a_given_up_side_frees_other_tables_files.md) | Beside a dead voter, a purge no longer frees the space of other tables' older versions. |
 | [A clone that once had a schedule loses its answers to the next `PURGE`](purge_refreshes_a_clone_that_was_once_scheduled.md) | A stored field. A scheduled clone stays `unpurged` until it is refreshed. |
 | [A passing read error made a node delete intact files](read_error_deletes_good_files.md) | Quarantine is no longer bounded for files that nothing has replaced. |
 | [`cluster recover` gives up a side unasked, if it meets only a node that joined that side later](recover_gives_up_a_side_that_it_met_by_a_new_node.md) | An operator may be asked twice about the same changes. |
@@ -164,6 +158,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1119 are mended
 | [The files of a temporary table were not repaired unless the map changed](temporary_files_are_repaired_only_when_the_map_changes.md) | While a write is open, each node that has its files asks their holders about them at every pass. |
 | [After a pause of its node, a session's temporary tables lose their rows, and so do later ones](temporary_tables_lost_after_pause.md) | Such a session must connect again. |
 | [Three lost voters lose the whole cluster, with every file intact](three_lost_voters_lose_the_cluster.md) | A new command, and new messages that a node of 0.2 refuses. Every node must have been upgraded before a recovery. |
+| [Three voters of five on old images of their disks start an old catalog, and answer without an acknowledged load](three_old_images_start_an_old_catalog.md) | One command after each cold start of four nodes or fewer, and after a restart of two of three voters at once. |
 | [A transaction that stays open across `cluster recover --give-up` erases rows of the side that was kept](transaction_from_a_given_up_catalog_erases_later_rows.md) | Open transactions get `40001` after any recovery, also one that has lost nothing. |
 | [A transaction that stays open across a restore undoes it, and erases later rows](transaction_from_before_a_restore_overwrites_it.md) |  |
 | [Two old disks and a laggard forget a load while the two voters that have it are away](two_old_disks_and_two_away.md) | Three voters that have restarted wait for a fourth, or for the operator. |
@@ -286,6 +281,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1119 are mended
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
 | [On `pg_catalog`, an expression without an alias had another name than in PostgreSQL](expression_on_pg_catalog_has_another_name.md) | The query is parsed once more. |
 | [An upload with a bad value is said to be `committed_in_part`, though nothing was committed](failed_upload_says_committed_in_part.md) |  |
+| [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | Machines must have ECC memory. |
 | [A manifest that is put back after the upgrade from 0.2 swaps a capture's columns](file_put_back_after_a_migration_swaps_a_captures_columns.md) | A scenario that names a table whose manifest is missing during the upgrade needs `REFRESH SCENARIO`. |
 | [A filter above a window hides that window's error](filter_hides_a_windows_error.md) |  |
 | [A constant that fails in an aggregate's order raised no error under a filter that is never true](filter_hides_the_error_of_a_constant_order.md) | It [also failed](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, until that was mended. |
@@ -311,9 +307,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1119 are mended
 | [A float of 16 bits gained digits](half_float_gains_digits.md) |  |
 | [An `s3://` path with `#` or `?` loaded other objects than it named](hash_or_question_mark_loads_other_files.md) | `%20` in a path is no longer decoded: write the space. |
 | [A header in nearly the columns' words swapped them](header_in_other_words_swaps_columns.md) |  |
+| [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | A store of over 1.2 TB is scrubbed at more than 8 MB a second. Within the period, a rotten copy still counts. |
 | [`pg_table_is_visible` was true for a table that another hides](hidden_table_is_visible_in_pg_catalog.md) |  |
 | [A transactional Hive table that had only been inserted into gave each row twice](hive_table_of_deltas_is_loaded_twice.md) | Such a table is refused before any compaction too, as the manual always said. |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
+| [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | Such a table takes `SET LOCATION` after each commit that is to be seen. |
 | [An Iceberg table that was moved from Hadoop's catalog to another goes on showing its old rows](iceberg_is_stale_after_a_move_to_another_catalog.md) | Up to two more files are read for each statement, and `version-hint.text`. |
 | [An Iceberg table goes on showing its old rows after `write.metadata.path` is set](iceberg_is_stale_after_its_metadata_path_is_set.md) | Two more listings for each statement, and one for each further folder of the table that is neither its data nor a partition, up to 32. |
 | [Iceberg metadata that a writer wrote and failed to commit is read as the table](iceberg_metadata_that_was_never_committed_is_read.md) | Most existing Iceberg tables are refused, and their schedules stop, until an administrator sets their location. A guess can still read what was not committed, and says so in each statement. |
@@ -709,6 +707,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1119 are mended
 | [A temporary view keeps the rights of a group that its user has left](a_temporary_view_outlasts_a_membership.md) |  |
 | [A view shows its hidden rows to whoever can change its filter](a_view_lends_to_whoever_steers_it.md) | A view that joins an answer to a table needs a grant on that table too. |
 | [An administrator's `CREATE OR REPLACE … CLONE` hands a capture to the analyst who took the name](administrators_clone_goes_to_whoever_took_the_name.md) | An administrator who replaces the capture or scenario of her own group now becomes its owner, as she does with any analyst's. |
+| [On loopback, a wrong password signed in as the administrator](administrators_password_is_ignored_on_loopback.md) | Each node looks for a file once a second. A session that is opened without a password during an outage waits for the catalog before its first statement. |
 | [An analyst can keep every writer from committing](analyst_holds_up_all_writers.md) |  |
 | [One analyst can take every connection, and keep the administrator out](analyst_locks_administrator_out.md) | Analysts have three places fewer. |
 | [An analyst's capture takes the place of a table in an administrator's statement](analyst_shadows_a_table.md) | `42501` in other schemas, and a hidden name has to be written with its schema. |
@@ -727,6 +726,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1119 are mended
 | [A reader of a view got the values that it hides from the bounds of her own copy](copy_of_a_view_shows_a_value_that_it_hides.md) | One more pass over each number that is stored. `DESCRIBE CAPTURE` scans each column that it describes. |
 | [A filtered count over a `LIMIT` or a rank singles out a customer](count_over_a_limit_or_rank_singles_out_a_customer.md) |  |
 | [Other users of the machine can read the data folder](data_folder_is_readable_by_all.md) | A backup must run as the folder's owner. |
+| [`PURGE` succeeds though a node that was retired while dead still has the rows](dead_nodes_disk_keeps_purged_rows.md) | A purge has every node send two heartbeats. On a large cluster it succeeds only when all dead nodes have been retired and vouched for. |
 | [A demoted administrator can still commit a `DROP TABLE`](demoted_administrator_commits_writes.md) |  |
 | [A demoted administrator could still make herself another account](demoted_administrator_creates_a_user.md) | One more read of the catalog for such a change, unless `whatif` makes it. |
 | [A demoted administrator's open cursor goes on giving rows](demoted_administrators_cursor_goes_on.md) | A query of any administrator but `whatif` looks its user up twice a second, and so needs the catalog as an analyst's does. |
@@ -790,6 +790,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1119 are mended
 | [A reader's copy of a shuffle's file stays for up to a minute](readers_copy_of_a_shuffle_stays_a_minute.md) |  |
 | [A recovery keeps purged rows on the disks, if a transaction still held them when the power failed](recovery_keeps_the_rows_of_an_earlier_purge.md) |  |
 | [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
+| [A write that S3 refused showed the node's session token](refused_write_to_s3_shows_the_nodes_token.md) |  |
 | [A capture that is made beside a `PURGE` and a reload has the erased rows](reload_lets_a_capture_bring_back_purged_rows.md) | After a plain `DROP TABLE` such a statement gets `42P01`, where it used to commit a capture without its table. |
 | [`RESET ALL` undoes `SET ROLE`, so a pool's connection gets its login's rights back](reset_all_gives_up_the_role.md) |  |
 | [The audit line of a `RESTORE` listed none of its relations](restore_is_logged_without_relations.md) |  |
@@ -857,6 +858,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1119 are mended
 | [While the node whose voter leads is frozen, no voter is replaced](frozen_leader_node_stops_writes.md) |  |
 | [A folder of format 1 on a full disk is never served again](full_disk_is_never_migrated.md) |  |
 | [A hangup ends the etcd of a node that runs under `nohup`](hangup_under_nohup_ends_a_voters_etcd.md) |  |
+| [After a recovery or a zone's loss, `whatif.health` can keep counting one missing copy](health_misses_one_copy_after_a_recovery.md) | None. On a starved machine such an audit is still late, until the dead nodes are retired. |
 | [Health was 0 while a temporary table's files lacked copies](health_overlooks_temporary_tables.md) | For each look at health, a node whose sessions have temporary files asks their holders about them. |
 | [The node with a failed disk said that no copy was missing](health_says_whole_on_a_failed_disk.md) |  |
 | [A client that rested after a pipeline held up a stop](idle_client_after_a_pipeline_holds_up_a_stop.md) |  |

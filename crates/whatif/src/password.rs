@@ -20,7 +20,11 @@ pub struct ResetFlags {
 
 pub fn reset(flags: &ResetFlags) -> Result<()> {
     let folder = flags.data.display();
-    ensure!(flags.data.join("store").is_dir(), "{folder} is no node's folder, or is closed to this user");
+    flags
+        .data
+        .join("store")
+        .metadata()
+        .with_context(|| format!("{folder} is no node's folder, or is closed to you"))?;
     let request = server::request_reset(&flags.data, &read(&flags.password_file)?)
         .with_context(|| format!("cannot leave the password in {folder}"))?;
     let began = Instant::now();

@@ -160,7 +160,7 @@ async fn start(folder: &Path, description: &mut Description, children: &mut Vec<
 /// Has a node that is started with the credentials of `up` be known to that, though it was started by hand.
 pub fn sign_roll(credentials: &Path, peer: &str) {
     let roll = credentials.join(ROLL);
-    if roll.is_dir()
+    if roll.metadata().is_ok()
         && let Err(error) = File::create(roll.join(peer)).and_then(|_| File::open(&roll)?.sync_all())
     {
         tracing::debug!(%error, "this node is not on the roll of `whatif cluster up`");
