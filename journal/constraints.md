@@ -19,18 +19,29 @@ A write, a commit and a scenario differ only in how they make those plans (`cons
 **What spares a query.** In this order: the statement sets no constrained column; its rows are spelled out; the columns' ranges decide; a foreign key's ranges leave at most
 256 keys, and the parent has them all; the table has at most 1,000 rows, which the node keeps. `constraints::everyday_statements_need_few_queries` counts them.
 
-**Times.** One run each, in the dev profile, on three nodes of a machine that was busy with builds. So they show only orders of size.
+**What a scenario pays.** The same tables with and without constraints: 200 plans and 200,000 customers. One node on four quiet cores, in the dev profile.
+Each range is of three medians, taken in turn.
+
+| Scenario | Without, ms | With, ms |
+|---|---|---|
+| sets no constrained column | 1.17 to 1.29 | 1.19 to 1.23 |
+| `rate * 0.9`, which the ranges decide | 1.22 to 1.63 | 1.38 to 1.82 |
+| `rate - 0.5` for some plans, which they do not | 1.25 to 1.80 | 1.61 to 2.24 |
+| inserts a plan | 1.26 to 1.32 | 1.68 to 1.73 |
+| moves a region to a plan | 1.31 to 1.33 | 1.56 to 1.60 |
+| a sweep of `rate * $x`, 1,001 points | 22 to 23 | 57 to 63 |
+| a sweep of `rate - $x` for some plans | 25 to 27 | 275 to 381 |
+
+A sweep still binds and checks its points one by one, if its statements have a constrained column and an input. The joint plan could take the check in as it does validations.
+
+**Larger statements.** One run each, in the dev profile, on three nodes of a machine that was busy with builds. So they show only orders of size.
 
 | Statement | Time |
 |---|---|
 | `INSERT … SELECT` of 3 million rows, without constraints | 1.6 s |
 | the same with a `CHECK`, a primary key that is not the distribution key, and a foreign key to 300,000 rows | 3.5 s |
 | 100,000 more rows with greater keys | 0.43 s |
-| scenarios that change a checked price, insert a plan, or move a region to a plan | 3 to 4 ms |
 | a scenario that deletes 25,000 customers who have calls, to its error | 157 ms |
-| a sweep of 1,001 points whose `CHECK` the ranges do not decide | 0.44 s |
-
-A sweep still binds and checks its points one by one, if its statements have a constrained column and an input. The joint plan could take the check in as it does validations.
 
 **Wrong guesses.**
 
