@@ -10,8 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use crate::calendar::Unit;
 use crate::kernel::Number;
 use crate::numeric::Rounding;
-use crate::scalar::{apply, like::Pattern};
-use crate::signature::whole_digits;
+use crate::scalar::apply;
 use crate::{Column, Data, Expr, Function, Numeric, Type, Value, Vector};
 
 type Range = (Value, Value);
@@ -118,48 +117,6 @@ fn extremes_among<T: Copy + Ord>(values: &[T], present: &BooleanBuffer) -> (T, T
 }
 
 impl Expr {
-    /// Whether the outermost call can raise an error for some values of its arguments' types.
-    pub fn call_can_fail(&self) -> bool {
-        use Function::*;
-        let Expr::Call { function, args, ty } = self else { return false };
-        let literal = |index: usize| args.get(index).and_then(Expr::literal);
-        let literal_other_than = |index, banned: &[i64]| {
-            literal(index).is_some_and(|value| banned.iter().all(|banned| value.compare(&Value::Int(*banned)).is_ne()))
-        };
-        // Strictly, a zone's clocks may show a time beyond the range on PostgreSQL's first day and last.
-        match function.with_dates().1 {
-            Negate | Abs if ty.is_float() => false,
-            Divide if ty.is_float() => true,
-            Add | Subtract | Multiply | Negate | Abs => {
-                !ty.is_numeric() && !args.iter().all(|arg| arg.ty() == Type::Date)
-            }
-            Divide if ty.is_integer() => !literal_other_than(1, &[0, -1]),
-            Divide | Modulo | Quotient => *ty == Type::Interval || !literal_other_than(1, &[0]),
-            Cast => cast_can_fail(args[0].ty(), *ty),
-            // Strictly, it fails where a unit would start before PostgreSQL's first day, in 4714 BC.
-            DateTrunc => args[0].literal_text().is_none_or(|unit| Unit::to_truncate(unit, *ty).is_err()),
-            Extract | DatePart => {
-                args[0].literal_text().is_none_or(|unit| Unit::to_extract(unit, args[1].ty()).is_err())
-            }
-            ToChar => args[1].literal_text().is_none_or(|pattern| crate::scalar::to_char::format(0, pattern).is_err()),
-            Like | ILike => {
-                let escape = args.get(2).map_or(Some("\\"), Expr::literal_text);
-                args[1]
-                    .literal_text()
-                    .zip(escape)
-                    .is_none_or(|(pattern, escape)| Pattern::new(pattern, escape, false).is_err())
-            }
-            Substring => args.len() > 2 && !matches!(literal(2), Some(Value::Int(0..))),
-            SplitPart => !literal_other_than(2, &[0]),
-            PadLeft | PadRight => !matches!(literal(1), Some(Value::Int(..0x1_0000))),
-            Varchar { cut, .. } => !cut,
-            NotNull(_) | Presumed(_) | OnlyRow | WidthBucket | DateBin | MakeDate | Repeat | Chr => true,
-            ToDate | ToTimestamp | TimeZone | Unpadded => true,
-            _ if function.takes_regex() => !matches!(crate::signature::read_pattern(function, args), Some(Ok(()))),
-            _ => function.is_transcendental(),
-        }
-    }
-
     /// What can be said of its values, given what can be said of its columns'.
     pub fn bounds(&self, input: &dyn Fn(Column) -> Bounds) -> Bounds {
         let mut bounds = match self {
@@ -205,13 +162,7 @@ impl Expr {
             }
             _ => (None, false),
         };
-        let nullable = match function.with_dates().1 {
-            IsNull | Same | NotNull(_) | Presumed(_) | Hash | Concat => false,
-            Coalesce | Greatest | Least => args.iter().all(|arg| arg.nullable),
-            Lookup(_) | NullIf | ToChar | RegexMatch | RegexGroup => true,
-            In(members) if members.has_null() => true,
-            _ => args.iter().any(|arg| arg.nullable),
-        };
+        let nullable = function.can_be_null(args.iter().map(|arg| arg.nullable));
         Bounds { range, nullable, can_fail: args.iter().any(|arg| arg.can_fail) || (!safe && self.call_can_fail()) }
     }
 
@@ -282,25 +233,6 @@ impl Expr {
             Some((value.clone(), value))
         };
         (1..count).try_fold(corner(0)?, |range, next| Some(hull(range, corner(next)?)))
-    }
-}
-
-fn cast_can_fail(from: Type, to: Type) -> bool {
-    match (from, to) {
-        (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => false,
-        (Type::Text, _) => to != Type::Text,
-        _ if from.is_float() => !matches!(to, Type::Text | Type::Float8),
-        (Type::Decimal { precision: Some(_), .. }, Type::Float4 | Type::Float8) => false,
-        (_, Type::Text | Type::Numeric | Type::Decimal { precision: None, .. }) => false,
-        (Type::Bool, _) | (Type::Int4, Type::Bool) | (Type::Timestamp | Type::Timestamptz, _) => false,
-        _ if from.is_integer() && (to.is_integer() || to.is_float()) => to < from,
-        _ if from.is_number() && to.is_number() => {
-            let needed = whole_digits(from).map(|whole| whole + u32::from(to.scale() < from.scale()));
-            // An integer type holds only some of the numbers of its greatest length.
-            let room = whole_digits(to).map(|whole| whole - u32::from(to.is_integer()));
-            needed.zip(room).is_none_or(|(needed, room)| needed > room)
-        }
-        _ => true,
     }
 }
 

@@ -11,9 +11,7 @@ pub(crate) const SEED: u64 = 0xD134_2543_DE82_EF95;
 pub(crate) const KEY: u64 = 0x9E37_79B9_7F4A_7C15;
 pub(crate) const MIX: u64 = 0xD6E8_FEB8_6659_FD93;
 
-pub(crate) fn ty() -> Type {
-    Type::decimal(Some(PLACES.into()), PLACES)
-}
+pub(crate) const TYPE: Type = Type::Decimal { precision: Some(PLACES as u8), scale: PLACES };
 
 /// The digits after the point.
 #[inline(always)]

@@ -3,7 +3,7 @@
 //! Loads, plain queries, captures and scenarios all compute through [`Expr::evaluate`], so they cannot disagree with
 //! each other, and this crate alone has to agree with PostgreSQL.
 //!
-//! `signature` types a call, `scalar` defines what it computes, and `kernel` computes the same faster. `fused`
+//! `function` has a row for each function, `signature` types a call, `scalar` defines what it computes, and `kernel` computes the same faster. `fused`
 //! computes whole expressions faster still.
 
 mod accumulator;
@@ -48,7 +48,7 @@ pub use dates::Dates;
 pub use error::{Code, Error, Result, Violation};
 pub use evaluate::LONG_ROWS_AT_ONCE;
 pub use expr::{Column, Expr};
-pub use function::Function;
+pub use function::{Function, Nulls};
 pub use fused::{
     CELL_ROWS, Definition, Digit, Engine, Feed, Floats, Grain, Kernel, Mask, Operand, Outline, Part, SLACK_ROWS, Sieve,
     TILE_ROWS, Ties, Totals, feed_stretches, find_stretches, is_empty, keep, narrow_mut, wide_float,

@@ -4,6 +4,7 @@
 //! and timestamps. A decimal result's precision is worked out from the arguments', so that it is a proven bound.
 
 use crate::calendar::Unit;
+use crate::function::Takes;
 use crate::numeric::MAX_SCALE;
 use crate::scalar::from_char::Template;
 use crate::scalar::{float, regex, to_char};
@@ -13,34 +14,6 @@ use crate::zone::Zone;
 use crate::{Code, Coercion, Dates, Error, Expr, Function, Numeric, Result, Type, Value};
 
 impl Function {
-    /// For a function with one signature: its parameters, how many are required, and its result.
-    fn signature(&self) -> Option<(&'static [Type], usize, Type)> {
-        use Function::*;
-        use Type::{Bool, Date, Int4, Text};
-        Some(match self {
-            Not => (&[Bool], 1, Bool),
-            MakeDate => (&[Int4, Int4, Int4], 3, Date),
-            Like | ILike => (&[Text, Text, Text], 2, Bool),
-            StartsWith => (&[Text, Text], 2, Bool),
-            Length | OctetLength | Ascii => (&[Text], 1, Int4),
-            Position => (&[Text, Text], 2, Int4),
-            Lower | Upper | InitCap | Reverse | Md5 | Varchar { .. } | Unpadded => (&[Text], 1, Text),
-            Substring => (&[Text, Int4, Int4], 2, Text),
-            Left | Right | Repeat => (&[Text, Int4], 2, Text),
-            Trim | TrimLeft | TrimRight => (&[Text, Text], 1, Text),
-            Replace | Translate => (&[Text, Text, Text], 3, Text),
-            SplitPart => (&[Text, Text, Int4], 3, Text),
-            PadLeft | PadRight => (&[Text, Int4, Text], 2, Text),
-            Draw => (&[Type::Int8, Type::Int8], 2, crate::draw::ty()),
-            Chr => (&[Int4], 1, Text),
-            ToDate => (&[Text, Text], 2, Date),
-            RegexLike => (&[Text, Text, Text], 2, Bool),
-            RegexMatch | RegexGroup => (&[Text, Text], 2, Text),
-            RegexReplace => (&[Text, Text, Text, Text], 3, Text),
-            _ => return None,
-        })
-    }
-
     /// The type that a quoted or NULL literal takes as argument `index`. Such arguments are `None` in `args`.
     pub fn untyped_argument(&self, index: usize, args: &[Option<Type>]) -> Type {
         use Function::*;
@@ -52,7 +25,7 @@ impl Function {
         match (self, peer) {
             // PostgreSQL reads it as a regular expression.
             (Substring, _) if args[1..].iter().all(Option::is_none) => Type::Text,
-            _ if let Some((parameters, ..)) = self.signature() => parameters.get(index).copied().unwrap_or(Type::Text),
+            _ if let Takes::Just(parameters, ..) = self.row().takes => parameters.get(index).copied().unwrap_or(Type::Text),
             (And | Or, _) => Type::Bool,
             _ if is_condition(index) => Type::Bool,
             (Round | Truncate, _) if index == 1 => Type::Int4,
@@ -206,7 +179,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         (RegexMatch, [Text, Text, _, ..]) | (RegexReplace, [Text, Text, Text, Int2 | Int4, ..]) => {
             return Err(Error::unsupported(format_args!("{} with a position", function.name())));
         }
-        _ if let Some((parameters, required, ty)) = function.signature() => {
+        _ if let Takes::Just(parameters, required, ty) = function.row().takes => {
             let fits = |(given, wanted): (&Type, &Type)| given.coercion(*wanted) == Some(Coercion::Implicit);
             if !(required..=parameters.len()).contains(&types.len()) || !types.iter().zip(parameters).all(fits) {
                 return Err(undefined(function, &types));

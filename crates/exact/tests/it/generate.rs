@@ -58,7 +58,7 @@ const TEXTS: &[&str] = &[
     "a\\%",
     "it's \"q\"\n",
 ];
-const UNITS: &[&str] = &[
+pub const UNITS: &[&str] = &[
     "microseconds",
     "milliseconds",
     "second",
@@ -73,8 +73,8 @@ const UNITS: &[&str] = &[
     "century",
     "millennium",
 ];
-const FIELDS: &[&str] = &["dow", "isodow", "doy", "isoyear", "epoch"];
-const PATTERNS: &[&str] = &[
+pub const FIELDS: &[&str] = &["dow", "isodow", "doy", "isoyear", "epoch"];
+pub const PATTERNS: &[&str] = &[
     "YYYY-MM-DD",
     "yyyy-\"Q\"q",
     "Mon YY",
@@ -314,7 +314,7 @@ fn is_temporal(ty: Type) -> bool {
     ty.is_moment() || matches!(ty, Type::Interval | Type::Time)
 }
 
-fn call_sql(function: &Function, args: &[Written]) -> String {
+pub fn call_sql(function: &Function, args: &[Written]) -> String {
     let sql: Vec<&str> = args.iter().map(|arg| arg.sql.as_str()).collect();
     match (function, function.operator()) {
         (_, Some(symbol)) => format!("({} {symbol} {})", sql[0], sql[1]),

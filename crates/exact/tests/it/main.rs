@@ -1,6 +1,7 @@
 //! `twin` holds the kernels equal to the row-at-a-time definitions, and `postgresql` holds those equal to PostgreSQL.
 
 mod foreign;
+mod functions;
 mod generate;
 mod lanes;
 mod postgresql;

@@ -21,14 +21,14 @@ const ATTEMPT: &str = "
     EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE;
     END $$";
 
-struct Referee {
+pub struct Referee {
     client: Client,
-    differences: Vec<String>,
+    pub differences: Vec<String>,
     _oracle: Oracle,
 }
 
 impl Referee {
-    fn start() -> Referee {
+    pub fn start() -> Referee {
         let oracle = Oracle::start().unwrap();
         let mut client = oracle.client().unwrap();
         client.batch_execute(ATTEMPT).unwrap();
@@ -47,8 +47,12 @@ impl Referee {
         table
     }
 
+    pub fn attempt(&mut self, query: &str) -> String {
+        self.client.query_one("SELECT attempt($1)", &[&query]).unwrap().get(0)
+    }
+
     fn compare(&mut self, query: &str, ours: Result<Value>, ty: Type) {
-        let theirs: String = self.client.query_one("SELECT attempt($1)", &[&query]).unwrap().get(0);
+        let theirs = self.attempt(query);
         let ours = match ours {
             Ok(value) => format!("{}: {}", ty.name(), value.to_text(ty).unwrap_or("NULL".into())),
             Err(error) => error.code.as_str().into(),
@@ -58,7 +62,7 @@ impl Referee {
         }
     }
 
-    fn finish(self) {
+    pub fn finish(self) {
         assert!(
             self.differences.is_empty(),
             "{} differ:\n{}",
@@ -69,7 +73,7 @@ impl Referee {
 }
 
 /// `EXACT_ROUNDS` asks for a longer search.
-fn rounds() -> std::ops::Range<u64> {
+pub fn rounds() -> std::ops::Range<u64> {
     0..std::env::var("EXACT_ROUNDS").map_or(30, |rounds| rounds.parse().unwrap())
 }
 

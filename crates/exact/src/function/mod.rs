@@ -1,10 +1,16 @@
 //! The list of all that we compute.
 
+mod failure;
+mod table;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Code, Dates, Error, Mapping, Members, Result};
+pub use self::table::Nulls;
+pub(crate) use self::table::Takes;
+use self::table::{Failing, Written};
+use crate::{Code, Dates, Error, Expr, Mapping, Members, Result, Type};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Function {
@@ -157,74 +163,6 @@ pub enum Function {
     Local(Dates, Box<Function>),
 }
 
-/// The functions that SQL calls by name. The first name of each is the one that we print.
-const NAMES: &[(&str, Function)] = &[
-    ("coalesce", Function::Coalesce),
-    ("nullif", Function::NullIf),
-    ("greatest", Function::Greatest),
-    ("least", Function::Least),
-    ("mod", Function::Modulo),
-    ("abs", Function::Abs),
-    ("round", Function::Round),
-    ("trunc", Function::Truncate),
-    ("ceil", Function::Ceil),
-    ("ceiling", Function::Ceil),
-    ("floor", Function::Floor),
-    ("sign", Function::Sign),
-    ("scale", Function::Scale),
-    ("div", Function::Quotient),
-    ("power", Function::Power),
-    ("pow", Function::Power),
-    ("sqrt", Function::SquareRoot),
-    ("exp", Function::Exp),
-    ("ln", Function::Ln),
-    ("log", Function::Log),
-    ("log10", Function::Log10),
-    ("width_bucket", Function::WidthBucket),
-    ("draw", Function::Draw),
-    ("age", Function::Age),
-    ("date_bin", Function::DateBin),
-    ("date_trunc", Function::DateTrunc),
-    ("extract", Function::Extract),
-    ("date_part", Function::DatePart),
-    ("timezone", Function::TimeZone),
-    ("to_date", Function::ToDate),
-    ("to_timestamp", Function::ToTimestamp),
-    ("make_date", Function::MakeDate),
-    ("to_char", Function::ToChar),
-    ("concat", Function::Concat),
-    ("concat_ws", Function::ConcatWith),
-    ("length", Function::Length),
-    ("char_length", Function::Length),
-    ("character_length", Function::Length),
-    ("octet_length", Function::OctetLength),
-    ("lower", Function::Lower),
-    ("upper", Function::Upper),
-    ("initcap", Function::InitCap),
-    ("substring", Function::Substring),
-    ("substr", Function::Substring),
-    ("left", Function::Left),
-    ("right", Function::Right),
-    ("btrim", Function::Trim),
-    ("ltrim", Function::TrimLeft),
-    ("rtrim", Function::TrimRight),
-    ("replace", Function::Replace),
-    ("translate", Function::Translate),
-    ("strpos", Function::Position),
-    ("split_part", Function::SplitPart),
-    ("lpad", Function::PadLeft),
-    ("rpad", Function::PadRight),
-    ("starts_with", Function::StartsWith),
-    ("reverse", Function::Reverse),
-    ("repeat", Function::Repeat),
-    ("ascii", Function::Ascii),
-    ("chr", Function::Chr),
-    ("md5", Function::Md5),
-    ("regexp_like", Function::RegexLike),
-    ("regexp_substr", Function::RegexMatch),
-    ("regexp_replace", Function::RegexReplace),
-];
-
 /// PostgreSQL's functions whose results differ from run to run, so that no rerun could confirm an answer.
 const VOLATILE: &[&str] = &["random", "clock_timestamp", "statement_timestamp", "gen_random_uuid"];
 
@@ -236,14 +174,15 @@ const LACKING: &str = "acos asin atan atan2 cbrt cos current_time degrees format
 impl Function {
     /// The function with this name, in lower case, or the reason that we have none.
     pub fn named(name: &str) -> Result<Function> {
-        if let Some((_, function)) = NAMES.iter().find(|(known, _)| *known == name) {
+        let names = |function: &Function| function.row().written.names();
+        if let Some(function) = Function::PLAIN.iter().find(|function| names(function).any(|known| known == name)) {
             return Ok(function.clone());
         }
         let refusal = Error::unsupported(format_args!("function {name}"));
         Err(if VOLATILE.contains(&name) {
             refusal.with_hint("Its result changes from run to run. Use a literal, a parameter or draw(seed, key).")
         } else {
-            let names: Vec<&str> = NAMES.iter().map(|(name, _)| *name).collect();
+            let names: Vec<&str> = Function::PLAIN.iter().flat_map(names).collect();
             let unknown = Error::new(Code::UNKNOWN_FUNCTION, format!("function {name} does not exist"));
             (if LACKING.split(' ').any(|lacking| lacking == name) { refusal } else { unknown })
                 .with_hint(format!("The functions are {}.", names.join(", ")))
@@ -252,52 +191,18 @@ impl Function {
 
     /// The operator's symbol, if SQL writes it between its arguments.
     pub fn operator(&self) -> Option<&'static str> {
-        Some(match self {
-            Function::And => "AND",
-            Function::Or => "OR",
-            Function::Equal => "=",
-            Function::NotEqual => "<>",
-            Function::Less => "<",
-            Function::LessOrEqual => "<=",
-            Function::Greater => ">",
-            Function::GreaterOrEqual => ">=",
-            Function::Same => "IS NOT DISTINCT FROM",
-            Function::Add => "+",
-            Function::Subtract => "-",
-            Function::Multiply => "*",
-            Function::Divide => "/",
-            Function::Modulo => "%",
-            Function::Append => "||",
-            Function::Like => "LIKE",
-            Function::ILike => "ILIKE",
-            _ => return None,
-        })
+        match self.row().written {
+            Written::Infix(symbol) | Written::InfixOr(symbol, _) => Some(symbol),
+            Written::Called(_) | Written::Shown(_) => None,
+        }
     }
 
     /// Its name in messages and plans.
     pub fn name(&self) -> &'static str {
-        let named = NAMES.iter().find(|(_, function)| function == self).map(|(name, _)| *name);
-        self.operator().or(named).unwrap_or(match self {
-            Function::Not => "NOT",
-            Function::IsNull => "IS NULL",
-            Function::In(_) => "IN",
-            Function::Lookup(_) => "lookup",
-            Function::Case => "CASE",
-            Function::Negate => "-",
-            Function::Canonical => "canonical",
-            Function::NotNull(_) => "not_null",
-            Function::Presumed(_) => "presumed",
-            Function::Fails => "fails",
-            Function::Hash => "hash",
-            Function::Spelled => "spelled",
-            Function::Unpadded => "unpadded",
-            Function::Varchar { .. } => "varchar",
-            Function::OnlyRow => "only_row",
-            Function::Local(_, function) => function.name(),
-            Function::Root => "root",
-            Function::RegexGroup => "substring",
-            _ => "CAST",
-        })
+        match self.row().written {
+            Written::Called(names) => names[0],
+            Written::Infix(name) | Written::InfixOr(name, _) | Written::Shown(name) => name,
+        }
     }
 
     /// Whether it needs brackets to be an operand.
@@ -327,14 +232,37 @@ impl Function {
         matches!(self, Power | SquareRoot | Exp | Ln | Log | Log10)
     }
 
+    pub fn nulls(&self) -> Nulls {
+        self.row().nulls
+    }
+
     /// Whether it is NULL whenever any argument is.
     pub fn is_strict(&self) -> bool {
-        use Function::*;
-        match self {
-            In(members) => !members.is_empty(),
-            And | Or | IsNull | Same | Case | Coalesce | NullIf | Greatest | Least => false,
-            Lookup(_) | NotNull(_) | Presumed(_) | Hash | Fails | OnlyRow | Concat | ConcatWith => false,
-            _ => true,
+        matches!(self.nulls(), Nulls::Strict | Nulls::StrictOrMore)
+    }
+
+    fn can_fail(&self, args: &[Expr], ty: Type) -> bool {
+        match self.row().failing {
+            Failing::No => false,
+            Failing::May => true,
+            Failing::If(holds) => holds(self, args, ty),
         }
+    }
+
+    /// Whether it can be NULL, given which of its arguments can.
+    pub(crate) fn can_be_null(&self, mut args: impl Iterator<Item = bool>) -> bool {
+        match self.nulls() {
+            Nulls::Never => false,
+            Nulls::OnlyIfAll => args.all(|nullable| nullable),
+            Nulls::Strict | Nulls::OnlyIfAny => args.any(|nullable| nullable),
+            Nulls::StrictOrMore | Nulls::Anytime => true,
+        }
+    }
+}
+
+impl Expr {
+    /// Whether the outermost call can raise an error for some values of its arguments' types.
+    pub fn call_can_fail(&self) -> bool {
+        matches!(self, Expr::Call { function, args, ty } if function.can_fail(args, *ty))
     }
 }

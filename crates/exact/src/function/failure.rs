@@ -1,0 +1,84 @@
+//! For the functions that can fail only with some types or constants: whether a call has those.
+
+use crate::calendar::Unit;
+use crate::scalar::like::Pattern;
+use crate::scalar::to_char;
+use crate::signature::{read_pattern, whole_digits};
+use crate::{Expr, Function, Type, Value};
+
+pub fn overflow(_: &Function, args: &[Expr], ty: Type) -> bool {
+    !ty.is_numeric() && !args.iter().all(|arg| arg.ty() == Type::Date)
+}
+
+pub fn negation(_: &Function, _: &[Expr], ty: Type) -> bool {
+    !ty.is_numeric() && !ty.is_float()
+}
+
+pub fn division(function: &Function, args: &[Expr], ty: Type) -> bool {
+    // The least integer has no negation.
+    let divisors: &[i64] = if *function == Function::Divide && ty.is_integer() { &[0, -1] } else { &[0] };
+    ty.is_float() || ty == Type::Interval || may_be_among(&args[1], divisors)
+}
+
+/// Strictly, it also fails where a unit would start before PostgreSQL's first day, in 4714 BC.
+pub fn unit_to_truncate(_: &Function, args: &[Expr], ty: Type) -> bool {
+    args[0].literal_text().is_none_or(|unit| Unit::to_truncate(unit, ty).is_err())
+}
+
+/// Strictly, a zone's clocks may also show a time beyond the range on PostgreSQL's first day and last.
+pub fn local(function: &Function, args: &[Expr], ty: Type) -> bool {
+    function.with_dates().1.can_fail(args, ty)
+}
+
+pub fn unit_to_extract(_: &Function, args: &[Expr], _: Type) -> bool {
+    args[0].literal_text().is_none_or(|unit| Unit::to_extract(unit, args[1].ty()).is_err())
+}
+
+pub fn date_pattern(_: &Function, args: &[Expr], _: Type) -> bool {
+    args[1].literal_text().is_none_or(|pattern| to_char::format(0, pattern).is_err())
+}
+
+pub fn like_pattern(_: &Function, args: &[Expr], _: Type) -> bool {
+    let escape = args.get(2).map_or(Some("\\"), Expr::literal_text);
+    args[1].literal_text().zip(escape).is_none_or(|(pattern, escape)| Pattern::new(pattern, escape, false).is_err())
+}
+
+pub fn regex(function: &Function, args: &[Expr], _: Type) -> bool {
+    !matches!(read_pattern(function, args), Some(Ok(())))
+}
+
+pub fn negative_length(_: &Function, args: &[Expr], _: Type) -> bool {
+    args.get(2).is_some_and(|length| !matches!(length.literal(), Some(Value::Int(0..))))
+}
+
+pub fn part_zero(_: &Function, args: &[Expr], _: Type) -> bool {
+    may_be_among(&args[2], &[0])
+}
+
+pub fn long_padding(_: &Function, args: &[Expr], _: Type) -> bool {
+    !matches!(args[1].literal(), Some(Value::Int(..0x1_0000)))
+}
+
+pub fn cast(_: &Function, args: &[Expr], to: Type) -> bool {
+    let from = args[0].ty();
+    match (from, to) {
+        (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => false,
+        (Type::Text, _) => to != Type::Text,
+        _ if from.is_float() => !matches!(to, Type::Text | Type::Float8),
+        (Type::Decimal { precision: Some(_), .. }, Type::Float4 | Type::Float8) => false,
+        (_, Type::Text | Type::Numeric | Type::Decimal { precision: None, .. }) => false,
+        (Type::Bool, _) | (Type::Int4, Type::Bool) | (Type::Timestamp | Type::Timestamptz, _) => false,
+        _ if from.is_integer() && (to.is_integer() || to.is_float()) => to < from,
+        _ if from.is_number() && to.is_number() => {
+            let needed = whole_digits(from).map(|whole| whole + u32::from(to.scale() < from.scale()));
+            // An integer type holds only some of the numbers of its greatest length.
+            let room = whole_digits(to).map(|whole| whole - u32::from(to.is_integer()));
+            needed.zip(room).is_none_or(|(needed, room)| needed > room)
+        }
+        _ => true,
+    }
+}
+
+fn may_be_among(number: &Expr, these: &[i64]) -> bool {
+    number.literal().is_none_or(|value| these.iter().any(|one| value.compare(&Value::Int(*one)).is_eq()))
+}
