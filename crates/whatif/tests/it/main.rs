@@ -41,6 +41,7 @@ mod load_text;
 mod loading;
 mod migration;
 mod migration_from_0_4;
+mod migration_from_0_5;
 mod nested;
 mod notices;
 mod operations;

@@ -20,14 +20,18 @@ const DEPOT: &str = "/tmp/whatif-depot";
 const ERASED: i64 = 4929173655018264;
 
 fn archived(kind: &str) -> Result<Archived> {
+    depot_of("0.4.0", kind)
+}
+
+pub fn depot_of(version: &str, kind: &str) -> Result<Archived> {
     fs::create_dir_all(DEPOT)?;
-    let archived = archived_by("0.4.0", 9400, kind, &format!("--import-folder {DEPOT}"))?;
+    let archived = archived_by(version, 9400, kind, &format!("--import-folder {DEPOT}"))?;
     lay_lake(archived.service.folder())?;
     Ok(archived)
 }
 
 /// Once, since other tests may be reading it. Every archive has the same rows there.
-fn lay_lake(extracted: &Path) -> Result<()> {
+pub fn lay_lake(extracted: &Path) -> Result<()> {
     let (lake, staged) = (Path::new(DEPOT).join("lake"), tempfile::tempdir_in(DEPOT)?);
     fs::create_dir_all(&lake)?;
     fs::copy(extracted.join("outside/lake/fees.parquet"), staged.path().join("fees.parquet"))?;
@@ -37,11 +41,11 @@ fn lay_lake(extracted: &Path) -> Result<()> {
     }
 }
 
-fn scalar(client: &mut Connection, question: &str) -> Result<String> {
+pub fn scalar(client: &mut Connection, question: &str) -> Result<String> {
     Ok(client.execute(question)?.scalar().unwrap_or("NULL").to_owned())
 }
 
-fn is_in_doubt(client: &mut Connection, capture: &str) -> Result<bool> {
+pub fn is_in_doubt(client: &mut Connection, capture: &str) -> Result<bool> {
     client.execute("SET undeclared = refuse")?;
     let outcome = client.run(&format!("SELECT * FROM {capture}"))?;
     client.execute("RESET undeclared")?;
@@ -67,6 +71,12 @@ fn check_whole(service: &Service) -> Result<()> {
     assert_eq!(scalar(client, afresh)?, "4");
     assert!(!is_in_doubt(client, "by_plan")? && !is_in_doubt(client, "scoped")?);
     assert_eq!(scalar(client, "WHAT IF (UPDATE dues SET fee = fee * 2) SELECT * FROM owed")?, "44.50");
+    check_is_built_on(service)
+}
+
+/// A refresh follows a change, the schedule goes on, and users have their rights.
+pub fn check_is_built_on(service: &Service) -> Result<()> {
+    let client = &mut service.connect(service.node_count() - 1)?;
     client.execute("DELETE FROM calls WHERE id = 11")?;
     client.execute("REFRESH CAPTURE by_plan")?;
     assert_eq!(scalar(client, "SELECT refreshed FROM whatif.captures WHERE name = 'by_plan'")?, "incrementally");
@@ -127,7 +137,7 @@ fn a_purge_takes_an_erased_number_out_of_the_bounds_that_were_stored() -> Result
     Ok(())
 }
 
-fn restored(nodes: usize, extracted: &Path, archive: &str) -> Result<Service> {
+pub fn restored(nodes: usize, extracted: &Path, archive: &str) -> Result<Service> {
     let mut service = Service::start(WHATIF, nodes)?;
     fs::create_dir_all(DEPOT)?;
     for node in 0..nodes {

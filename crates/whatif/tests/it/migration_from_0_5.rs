@@ -1,0 +1,53 @@
+//! The folders and backups of format 3 that `scripts/freeze-format` has saved. All their captures are sound.
+
+use anyhow::Result;
+use bench::Service;
+
+use crate::cluster::await_health;
+use crate::formats::tar;
+use crate::migration::{Archived, formats};
+use crate::migration_from_0_4::{check_is_built_on, depot_of, is_in_doubt, lay_lake, restored, scalar};
+
+/// Every answer is the released program's, no capture is in doubt, and all can be built on.
+fn check_whole(service: &Service) -> Result<()> {
+    (0..service.node_count()).try_for_each(|node| await_health(service, node))?;
+    bench::golden::run(service, &formats().join("shapes.slt"))?;
+    let client = &mut service.connect(service.node_count() - 1)?;
+    client.execute("DROP SCHEMA shapes CASCADE")?;
+    bench::golden::run(service, &formats().join("depot.slt"))?;
+    for capture in client.execute("SELECT name FROM whatif.captures")?.golden_rows().concat() {
+        assert!(!is_in_doubt(client, &capture)?, "{capture}");
+    }
+    assert_eq!(scalar(client, "WHAT IF (UPDATE dues SET fee = fee * 2) SELECT * FROM owed")?, "44.50");
+    check_is_built_on(service)
+}
+
+fn open(kind: &str) -> Result<()> {
+    let Archived { service, .. } = &mut depot_of("0.5.0", kind)?;
+    (0..service.node_count()).try_for_each(|node| service.restart(node))?;
+    check_whole(service)
+}
+
+#[test]
+fn a_lone_node_opens_whole() -> Result<()> {
+    open("alone")
+}
+
+#[test]
+fn a_cluster_opens_whole() -> Result<()> {
+    open("voters")
+}
+
+#[test]
+fn so_does_one_on_an_operators_etcd() -> Result<()> {
+    open("etcd")
+}
+
+#[test]
+fn a_backup_is_restored_whole() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    tar("--extract", &formats().join("0.5.0-voters.tar.gz"), folder.path())?;
+    let service = restored(1, folder.path(), "outside/archive")?;
+    lay_lake(folder.path())?;
+    check_whole(&service)
+}
