@@ -4,18 +4,17 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use exact::{Code, Error, Result};
+use exact::{Cause, Code, Error, Result};
 use parking_lot::Mutex;
 use scheduler::{Account, first_in_line};
 use term_executor::{Batch, Part, Terms};
 
 /// What a statement may hold and still be small, as an everyday scenario is.
 const SMALL_BYTES: usize = 1 << 20;
-const OVER_BUDGET: &str = "out of memory: intermediate results pass";
 
 /// Whether a budget, on whichever node, has refused rows that would not have fitted without rivals either.
 pub(crate) fn is_over_budget(error: &Error) -> bool {
-    error.code == Code::OUT_OF_MEMORY && error.message.contains(OVER_BUDGET)
+    error.cause() == Cause::TooLargeToGather
 }
 
 /// The limit is soft. The largest holder is refused first and small ones last, so that if something must fail it is the largest.
@@ -84,8 +83,8 @@ impl Budget {
             account.note_crowded_out();
             return Err(Error::crowded_out());
         }
-        let message = format!("{OVER_BUDGET} {} MiB", self.limit_bytes >> 20);
-        Err(Error::new(Code::OUT_OF_MEMORY, message)
+        let message = format!("out of memory: intermediate results pass {} MiB", self.limit_bytes >> 20);
+        Err(Error::new(Code::OUT_OF_MEMORY, message).because(Cause::TooLargeToGather)
             .with_hint("Join and group large tables on their distribution key, or ask for fewer rows."))
     }
 }

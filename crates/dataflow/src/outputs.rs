@@ -10,6 +10,7 @@
 //! Work that is shared may fail for the sake of one output. The others are then run by themselves.
 
 use algebra::{Fresh, Goal, Plan, Source, Subsumption, subsume};
+use fallback::Fallback;
 use exact::{Code, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use term_executor::Layout;
@@ -88,7 +89,7 @@ impl Dataflow {
         let store = async |goal| self.materialize(&[(&output.plan, &output.sink())], goal, inputs, storing).await;
         let mut materialized = match store(if output.replicated { Goal::Merge } else { Goal::Store }).await {
             // The rows were not few after all.
-            Err(error) if output.replicated && error.code == Code::OUT_OF_MEMORY => store(Goal::Store).await?,
+            Err(error) if output.replicated && Fallback::Unmerged.follows(&error) => store(Goal::Store).await?,
             materialized => materialized?,
         };
         Ok(materialized.remove(0).all())

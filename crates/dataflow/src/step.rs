@@ -7,6 +7,7 @@ use std::sync::Arc;
 use algebra::{Distribution, Plan, Selection, Source, Sources, Thresholds};
 use arrow::array::RecordBatch;
 use cluster::{LatencyClass, Shard};
+use fallback::Fallback;
 use exact::{Error, Result, Type, Value, Vector, ZoneRules};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use scheduler::OnTheSpot;
@@ -339,6 +340,7 @@ impl Step {
                 Outcome::Declined(Remainder { plan, inputs, trace }) => {
                     tracing::debug!(%trace, "the term executor leaves some operators to the table executor");
                     metrics::counter!("whatif_fast_fallbacks_total").increment(1);
+                    Fallback::TableExecutor.count(exact::Cause::TooLarge);
                     let opened = inputs.into_iter().map(|(source, parts)| (source, Opened::Parts(parts))).collect();
                     Started::Remainder(self.on_tables(Arc::new(plan), shards, opened), trace)
                 }

@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-const CRASHED: &str = "internal error: the statement's work has crashed";
-const CROWDED_OUT: &str = "out of memory: other statements hold what this one needs";
-
 /// A SQLSTATE.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Code([u8; 5]);
@@ -56,6 +53,10 @@ impl Code {
     pub const OVER_BUDGET: Code = Code(*b"WI003");
     /// An optimistic plan has given up, and its caller has a plainer one. No client sees it.
     pub const DECLINED: Code = Code(*b"WI900");
+    /// A node lacks its piece of a cached table. No client sees it.
+    pub const LOST: Code = Code(*b"WI901");
+    /// What was only to be fetched is not there. No client sees it.
+    pub const NOT_MADE: Code = Code(*b"WI902");
     pub const INTERNAL: Code = Code(*b"XX000");
 
     /// Any other of PostgreSQL's codes.
@@ -102,6 +103,49 @@ impl fmt::Debug for Code {
     }
 }
 
+/// Why work has failed, as far as that decides what is done next. No such decision reads a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// The values that were computed with.
+    Data,
+    /// Something that we lack, such as a numeric NaN, or that is too long. It too may lie in a row.
+    Unsupported,
+    /// The statement's names, types or rights.
+    Statement,
+    /// A stored query reads a column that is gone.
+    LostColumn,
+    Undeclared,
+    /// The work would not fit in memory even if it ran alone.
+    TooLarge,
+    /// The same, of the rows that it would bring to one node.
+    TooLargeToGather,
+    /// Other statements hold the memory. It may well succeed once they are done.
+    CrowdedOut,
+    /// A limit that is set for statements or users.
+    OverLimit,
+    /// A capture's size.
+    OverBudget,
+    /// See [`Code::DECLINED`].
+    Declined,
+    /// See [`Code::LOST`].
+    LostLevel,
+    /// See [`Code::NOT_MADE`].
+    NotMade,
+    Unreachable,
+    /// A stored record is damaged or gone.
+    Unreadable,
+    /// A write has given way to a fault, and not to another's write.
+    Interrupted,
+    /// A parameter was computed with before it had a value. That is a bug, unless it was left open on purpose.
+    OpenParameter,
+    /// A broken invariant.
+    Bug,
+    /// A panic.
+    Crash,
+    /// Anything else: a cancellation, overload, a conflict, a disk.
+    Other,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Error {
     pub code: Code,
@@ -109,6 +153,8 @@ pub struct Error {
     pub hint: Option<String>,
     /// The character of the statement that is at fault, counted from 1.
     pub position: Option<u32>,
+    /// Its [cause](Error::cause), where the code does not tell.
+    pub because: Option<Cause>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub violation: Option<Box<Violation>>,
 }
@@ -125,7 +171,30 @@ pub struct Violation {
 
 impl Error {
     pub fn new(code: Code, message: impl Into<String>) -> Error {
-        Error { code, message: message.into(), hint: None, position: None, violation: None }
+        Error { code, message: message.into(), hint: None, position: None, because: None, violation: None }
+    }
+
+    pub fn because(self, cause: Cause) -> Error {
+        Error { because: Some(cause), ..self }
+    }
+
+    pub fn cause(&self) -> Cause {
+        self.because.unwrap_or(match self.code {
+            code if code.is_about_data() => Cause::Data,
+            code if code.may_depend_on_rows() => Cause::Unsupported,
+            Code([b'4', b'2', ..]) => Cause::Statement,
+            Code::UNDECLARED => Cause::Undeclared,
+            Code::OUT_OF_MEMORY => Cause::TooLarge,
+            Code::LIMIT_EXCEEDED => Cause::OverLimit,
+            Code::OVER_BUDGET => Cause::OverBudget,
+            Code::DECLINED => Cause::Declined,
+            Code::LOST => Cause::LostLevel,
+            Code::NOT_MADE => Cause::NotMade,
+            Code::UNREACHABLE => Cause::Unreachable,
+            Code::INTERNAL => Cause::Bug,
+            Code([b'X', b'X', ..]) => Cause::Unreadable,
+            _ => Cause::Other,
+        })
     }
 
     pub fn unsupported(what: impl fmt::Display) -> Error {
@@ -138,22 +207,22 @@ impl Error {
 
     /// For work that has panicked. The log of the node where it ran has the cause.
     pub fn crashed() -> Error {
-        Error::internal(CRASHED).with_hint("This is a bug in whatif. The nodes' logs have its details.")
+        Error::internal("internal error: the statement's work has crashed").because(Cause::Crash).with_hint("This is a bug in whatif. The nodes' logs have its details.")
     }
 
     /// Whether it is [`Error::crashed`], from whichever node.
     pub fn is_crash(&self) -> bool {
-        self.code == Code::INTERNAL && self.message.contains(CRASHED)
+        self.cause() == Cause::Crash
     }
 
     /// For want of memory that other statements hold. The statement may well succeed once they are done.
     pub fn crowded_out() -> Error {
-        Error::new(Code::OUT_OF_MEMORY, CROWDED_OUT).with_hint("Nothing was changed. Try again when less is running.")
+        Error::new(Code::OUT_OF_MEMORY, "out of memory: other statements hold what this one needs").because(Cause::CrowdedOut).with_hint("Nothing was changed. Try again when less is running.")
     }
 
     /// Whether it is [`Error::crowded_out`], from whichever node.
     pub fn is_crowded_out(&self) -> bool {
-        self.code == Code::OUT_OF_MEMORY && self.message.contains(CROWDED_OUT)
+        self.cause() == Cause::CrowdedOut
     }
 
     pub fn with_hint(self, hint: impl Into<String>) -> Error {

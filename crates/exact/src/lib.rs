@@ -45,7 +45,7 @@ pub use bounds::Bounds;
 pub use cells::Cells;
 pub use columns::Columns;
 pub use dates::Dates;
-pub use error::{Code, Error, Result, Violation};
+pub use error::{Cause, Code, Error, Result, Violation};
 pub use evaluate::LONG_ROWS_AT_ONCE;
 pub use expr::{Column, Expr};
 pub use function::{Function, Nulls};

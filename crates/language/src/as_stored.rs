@@ -13,7 +13,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use exact::{Code, Error, Result, Type};
+use exact::{Cause, Code, Error, Result, Type};
 use sqlparser::ast::SelectItem::ExprWithAlias;
 use sqlparser::ast::{self, TableFactor, VisitMut, VisitorMut};
 use sqlparser::tokenizer::Token;
@@ -24,7 +24,6 @@ use crate::{Kind, Mention, Rewritten, parse, quote, quote_relation, string_liter
 const FUNCTION: &str = "as stored";
 /// Stands where a column has its type, and the renames follow it.
 const RENAMES: &str = "renames";
-const LOST: &str = "which has it no longer";
 const END: &str = " AS \"as stored\")";
 
 /// A question in parentheses, or a call of `what_if` or its kin, in a text.
@@ -175,7 +174,7 @@ impl AsStored {
             _ => "See that its query, which pg_views has, takes the right columns of today. Then make it again.".into(),
         };
         let keys = if self.relation.is_none() { " BY (…) fixes the keys of a COMPARE." } else { "" };
-        Error::new(code, format!("{kind} \"{name}\" reads column \"{column}\" of {of}, {LOST}"))
+        Error::new(code, format!("{kind} \"{name}\" reads column \"{column}\" of {of}, which has it no longer")).because(Cause::LostColumn)
             .with_hint(remedy + keys)
     }
 
@@ -186,7 +185,7 @@ impl AsStored {
 
     /// Whether the binder has found that a plan depends on such a column.
     pub fn is_lost(error: &Error) -> bool {
-        error.message.ends_with(LOST)
+        error.cause() == Cause::LostColumn
     }
 }
 

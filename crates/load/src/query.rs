@@ -2,6 +2,7 @@
 
 use algebra::{Distribution, Fresh, Plan};
 use dataflow::{Inputs, statistics};
+use fallback::Fallback;
 use exact::{Expr, Result, Type};
 use statement::Call;
 use tables::Entry;
@@ -29,7 +30,7 @@ pub async fn insert_in_shards(
     let stored = cast(algebra::optimize(plan.clone(), &statistics(&inputs))?, &table.relations[0].types)?;
     match call.dataflow.as_a_whole(|| stage(call, loader, table, stored.clone(), inputs.clone())).await {
         // It may be that of a subquery which no row asks for.
-        Err(error) if error.code.may_depend_on_rows() && plan.has_failing_subquery() => Ok(None),
+        Err(error) if plan.has_failing_subquery() && Fallback::Gates.follows(&error) => Ok(None),
         loaded => Ok(loaded?.map(|loaded| append(call, table, loaded.files))),
     }
 }

@@ -11,6 +11,7 @@ use algebra::{Plan, Source, Thresholds};
 use cluster::Shard;
 use dataflow::{Batches, Executor, Input, Inputs, Priority, statistics};
 use edits::Edits;
+use fallback::Fallback;
 use exact::{Aggregate, Code, Column, Expr, Fold, Function, Result, Type, Value};
 use futures::TryStreamExt;
 use language::{Edit, Table};
@@ -227,7 +228,7 @@ async fn places_of(call: &Call, table: &Entry, condition: &Expr) -> Result<Optio
         }
         Result::<_>::Ok((places.count() < PLACES_MAX).then_some(places))
     };
-    finding.await.or_else(|error| if error.code == Code::OUT_OF_MEMORY { Ok(None) } else { Err(error) })
+    finding.await.or_else(|error| if Fallback::InLots.follows(&error) { Ok(None) } else { Err(error) })
 }
 
 /// For each file that has any: how many of its rows meet the condition.

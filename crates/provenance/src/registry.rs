@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Sources, Statistics, estimate_rows, optimize};
+use fallback::Fallback;
 use exact::{Code, Column, Columns, Expr, Function, Result};
 use language::Declaration;
 use serde::{Deserialize, Serialize};
@@ -264,7 +265,7 @@ impl Registry {
         }
         let terms_max = if is_small || is_as_expected { u64::MAX } else { context.merge_limit_terms };
         match sink.store(TermQuery { plan, replicated: true, terms_max, ..query }).await {
-            Err(error) if error.code == Code::DECLINED && sink.has_time() => {}
+            Err(error) if error.code == Code::DECLINED && sink.has_time() => Fallback::Unmerged.count(error.cause()),
             merged => self.set_statistics(id, merged?),
         }
         Ok(())

@@ -7,6 +7,7 @@ use capture::ask;
 use constraints::{Touch, check_edit, check_written};
 use dataflow::Batches;
 use edits::Divisible;
+use fallback::Fallback;
 use exact::{Code, Column, Expr, Result, Value};
 use futures::{StreamExt, TryStreamExt};
 use language::{BoundChange, BoundMerge, CreateTableAs, Edit, Effect, Recipient, Step, Table, WhatIf};
@@ -43,7 +44,7 @@ pub(crate) async fn change(
             return Ok(Outcome::Done(format!("INSERT 0 {rows}")));
         }
         BoundChange::Joined(joined) => match edits::inline(joined.clone(), &tables).await {
-            Err(error) if error.code == Code::OUT_OF_MEMORY => {
+            Err(error) if Fallback::InLots.follows(&error) => {
                 let (_, rows) = tables.change_in_lots(loader, &table.table, Divisible::of_change(&joined)).await?;
                 check_written(call, table, Touch::Anything).await?;
                 return Ok(changed(joined.effect == Effect::Delete, rows));
@@ -74,7 +75,7 @@ async fn merge(loader: &Loader, tables: &Tables<'_>, table: &Table, merge: Bound
             }
             (matched.pairs, rows)
         }
-        Err(error) if error.code == Code::OUT_OF_MEMORY => {
+        Err(error) if Fallback::InLots.follows(&error) => {
             tables.change_in_lots(loader, table, Divisible::of_merge(&merge, table)?).await?
         }
         Err(error) => return Err(error),

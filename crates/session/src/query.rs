@@ -5,6 +5,7 @@ use bytes::Bytes;
 use capture::ask;
 use dataflow::{Batches, Executor, Flow, statistics};
 use exact::{Dates, Error, Result};
+use fallback::Fallback;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use language::{CopyOptions, Explain, Recipient, Select, WhatIf};
 use load::Dialect;
@@ -54,12 +55,11 @@ pub(crate) async fn run(call: &Call, scope: &Scope, plan: Plan) -> Result<Batche
     if !plan.has_failing_subquery() {
         return Ok(start(plan).await?.batches);
     }
-    let flow = match start(plan.clone()).and_then(Flow::begun).await {
-        // It may be that of a subquery which no row asks for.
-        Err(error) if error.code.may_depend_on_rows() => start(plan.gated()?).await,
-        flow => flow,
+    let attempt = |is_gated| {
+        let plan = if is_gated { plan.clone().gated() } else { Ok(plan.clone()) };
+        futures::future::ready(plan).and_then(&start).and_then(Flow::begun)
     };
-    Ok(flow?.batches)
+    Ok(Fallback::Gates.retry(true, attempt).await?.batches)
 }
 
 /// The rows as `COPY … TO STDOUT` sends them.

@@ -1,6 +1,6 @@
 //! The cluster knows no SQL, so errors are translated where they cross into it and back.
 
-use exact::{Code, Error, Result};
+use exact::{Cause, Code, Error, Result};
 pub use format::encode;
 use serde::de::DeserializeOwned;
 
@@ -9,11 +9,9 @@ pub const UNREADABLE: Code = Code::new(b"XX001");
 /// The write gave way to another, and can be tried again.
 pub const CONFLICT: Code = Code::new(b"40001");
 
-pub(crate) const RECOVERED: &str = "could not serialize access: the cluster was recovered since the transaction began";
-
 /// Whether a [`CONFLICT`] came of a fault, and not of another's write.
 pub fn is_interruption(error: &Error) -> bool {
-    error.message.starts_with(cluster::INTERRUPTED) || error.message == RECOVERED
+    error.cause() == Cause::Interrupted
 }
 
 pub fn from_cluster(error: cluster::Error) -> Error {
@@ -23,7 +21,11 @@ pub fn from_cluster(error: cluster::Error) -> Error {
             .with_hint("It is safe to try again. whatif.nodes shows which nodes are down."),
         OutcomeUnknown(reason) => Error::new(Code::OUTCOME_UNKNOWN, reason)
             .with_hint("Once whatif.pending does not list what it wrote to, you can see whether it took effect."),
-        Aborted(reason) => Error::new(CONFLICT, reason).with_hint("Nothing was changed. It is safe to try again."),
+        Aborted(reason) => {
+            // The catalog keeps why a write failed as a text.
+            let because = reason.starts_with(cluster::INTERRUPTED).then_some(Cause::Interrupted);
+            Error { because, ..Error::new(CONFLICT, reason).with_hint("Nothing was changed. It is safe to try again.") }
+        }
         TooLarge(reason) => {
             Error::new(Code::LIMIT_EXCEEDED, reason).with_hint("Commit in several steps, or choose a shorter name.")
         }

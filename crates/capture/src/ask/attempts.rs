@@ -11,7 +11,8 @@ use std::sync::OnceLock;
 use std::time::Instant;
 
 use algebra::Plan;
-use dataflow::{Dataflow, Executor, Flow, Inputs, LOST};
+use dataflow::{Dataflow, Executor, Flow, Inputs};
+use fallback::Fallback;
 use exact::{Code, Error, Result};
 use futures::future::{join, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -95,6 +96,8 @@ pub(super) async fn answer_keeping(
     };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
     let mut wanted = vec![];
+    // To confirm the evaluator's error is no fallback. To answer in its stead is.
+    let mut unconfirmed = None;
     loop {
         let attempt = select.attempt(&verdicts, &mut wanted);
         let (outcome, is_plain) = if verdicts.iter().any(|verdict| matches!(verdict, Verdict::Presumed(_))) {
@@ -111,17 +114,18 @@ pub(super) async fn answer_keeping(
             attempt.await?
         };
         match outcome {
-            Err(error) if error.code == LOST && select.may_lose_levels => {
+            Err(error) if select.may_lose_levels && Fallback::CommittedLevel.follows(&error) => {
                 asked.iter().for_each(|asked| levels::forget_sharded(&call.dataflow.node.cache, asked.found));
                 select.may_lose_levels = false;
             }
-            Err(error) if !is_plain && may_be_the_evaluators(&error) => select.care = Care::Plain,
-            Err(error)
-                if error.code == Code::OUT_OF_MEMORY && !error.is_crowded_out() && select.may_turn_to_tables() =>
-            {
+            Err(error) if !is_plain && Fallback::PlainResidual.answers(&error) => {
+                (select.care, unconfirmed) = (Care::Plain, Some(error.cause()));
+            }
+            Err(error) if select.may_turn_to_tables() && Fallback::TableExecutor.follows(&error) => {
                 (select.is_long, select.may_lose_levels) = (true, false);
             }
-            Err(error) if error.code.may_depend_on_rows() && select.may_need_gates() => {
+            Err(error) if select.may_need_gates() && Fallback::Gates.follows(&error) => {
+                unconfirmed = None;
                 // The query as it was bound shows best which rows ask for a subquery. So it is rerun, if that can be.
                 for (asked, verdict) in asked.iter().zip(&mut verdicts) {
                     let needs_rerun = verdict.valuation().is_some() && asked.capture.query().has_failing_subquery();
@@ -134,6 +138,10 @@ pub(super) async fn answer_keeping(
             }
             outcome => {
                 let mut answered = outcome?;
+                if let Some(cause) = unconfirmed {
+                    answered.flow = answered.flow.begun().await?;
+                    Fallback::PlainResidual.count(cause);
+                }
                 for (asked, verdict) in asked.iter().zip(&verdicts) {
                     asked.note_edition(verdict.valuation().is_none())?;
                 }
@@ -160,12 +168,6 @@ pub(crate) async fn admit<'a>(call: &Call, asked: &'a Asked<'_>) -> Result<Optio
 /// Gives the notices of [`admit`], and runs no validation query.
 pub(crate) async fn tell_of_misses(call: &Call, asked: &Asked<'_>) -> Result<()> {
     presume(call, asked).await.map(|_| ())
-}
-
-fn may_be_the_evaluators(error: &Error) -> bool {
-    error.code.may_depend_on_rows()
-        || error.code == Code::DECLINED
-        || (error.code == Code::OUT_OF_MEMORY && !error.is_crowded_out())
 }
 
 /// What can be told from the scenario's text and the columns' ranges, before any validation query has run.
@@ -274,7 +276,7 @@ impl BoundSelect<'_> {
 
     /// What came of running the plan, and whether all of it was plain. The outer error is of planning, and is final.
     async fn attempt(&self, verdicts: &[Verdict<'_>], wanted: &mut Vec<Wanted>) -> Result<(Result<Answered>, bool)> {
-        if let Some((mut evaluation, inputs)) = self.narrow(verdicts) {
+        if let Some((mut evaluation, inputs)) = self.narrow(verdicts)? {
             let plan = evaluation.plan.take();
             let method = Method::Terms { evaluation: Box::new(evaluation), done: vec![], standing: Standing::NARROW };
             return Ok((self.answer(plan, inputs, vec![method], false, true).await, true));
@@ -308,11 +310,12 @@ impl BoundSelect<'_> {
         Ok((self.answer(plan, inputs, methods, is_light, is_plain).await, is_plain))
     }
 
-    fn narrow(&self, verdicts: &[Verdict<'_>]) -> Option<(Evaluation, Inputs)> {
-        let ([asked], [verdict], Care::None) = (self.asked, verdicts, self.care) else { return None };
-        (self.tables.is_empty() && self.call.settings.level_cache() != LevelCache::Wait).then_some(())?;
-        // The usual way meets any error again, and knows what to make of it.
-        narrow::plan(self.plan, asked, verdict.valuation()?, self.call.dataflow.thresholds).ok()?
+    fn narrow(&self, verdicts: &[Verdict<'_>]) -> Result<Option<(Evaluation, Inputs)>> {
+        let ([asked], [verdict], Care::None) = (self.asked, verdicts, self.care) else { return Ok(None) };
+        let may_be_narrow = self.tables.is_empty() && self.call.settings.level_cache() != LevelCache::Wait;
+        let Some(valuation) = verdict.valuation().filter(|_| may_be_narrow) else { return Ok(None) };
+        let planned = narrow::plan(self.plan, asked, valuation, self.call.dataflow.thresholds);
+        Ok(Fallback::AllKeys.unless_needed(planned)?.flatten())
     }
 
     async fn answer(

@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use algebra::{Fresh, Goal, Plan, Source, Statistics};
 use async_trait::async_trait;
 use cluster::Segment;
-use dataflow::{Dataflow, Effort, Executor, Held, Input, Inputs, Key, NOT_MADE, Output, RunReport};
+use dataflow::{Dataflow, Effort, Executor, Held, Input, Inputs, Key, Output, RunReport};
+use fallback::Fallback;
 use exact::{Code, Error, Result, Type, Vector};
 use futures::TryStreamExt;
 use provenance::{CostContext, Keeping, Polynomials, Purpose, Rows, Valuation};
@@ -118,7 +119,7 @@ impl<'a> Runner<'a> {
             }
         }
         match baseline.obtain(&self.dataflow, Effort::Fetch).await {
-            Err(error) if error.code == NOT_MADE => {
+            Err(error) if error.code == Code::NOT_MADE => {
                 let (key, mut dataflow) = (baseline.key, self.dataflow.detached());
                 dataflow.is_awaited = what == Keeping::Baseline;
                 let making = || async move { baseline.obtain(&dataflow, Effort::Make).await.map(drop) };
@@ -145,13 +146,10 @@ impl Baseline {
         if effort == Effort::Make && fail::eval("baseline::never_made", drop).is_some() {
             return std::future::pending().await;
         }
-        let is_lasting = |error: &Error| {
-            error.code.may_depend_on_rows() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
-        };
         let (kept, bytes) = match dataflow.cached(self.manifest, &self.output, &self.inputs, effort).await.map(Arc::new)
         {
             Ok(table) => (Some(Input::Cached(table.clone())), table.held_bytes()),
-            Err(error) if is_lasting(&error) && !error.is_crowded_out() => (None, 0),
+            Err(error) if Fallback::Uncached.follows(&error) => (None, 0),
             Err(error) => return Err(error),
         };
         let kept = Arc::new(Kept(kept));

@@ -3,6 +3,7 @@
 use algebra::{Sources, Statistics};
 use cluster::Write;
 use dataflow::Stored;
+use fallback::Fallback;
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use futures::future::{OptionFuture, join3, try_join};
@@ -127,7 +128,7 @@ pub(super) async fn build(
 
     // A relaxed query may fail on rows that the query keeps out. Then it has no terms, and is rerun for each question.
     let unless_failed = |outcome: Option<Result<_>>| match outcome {
-        Some(Err(error)) if error.code.may_depend_on_rows() => Ok(None),
+        Some(Err(error)) if Fallback::NoRelaxedTerms.follows(&error) => Ok(None),
         outcome => outcome.transpose().map_err(blame(true)),
     };
     let (scenarios, baseline) = (unless_failed(scenarios)?, unless_failed(baseline)?);

@@ -21,6 +21,7 @@ use std::collections::BTreeSet;
 
 use algebra::Plan;
 use dataflow::{Executor, Stored, statistics};
+use fallback::Fallback;
 use exact::{Error, Result, Value, ZoneRules};
 use futures::TryStreamExt;
 use futures::future::{OptionFuture, join, join_all, try_join_all};
@@ -136,7 +137,7 @@ async fn build_or_gate(
 ) -> Result<Artefacts> {
     let share_bytes = Box::pin(share::bytes_max(call, name)).await?;
     let built = match artefacts::build(call, scope, write, definition, tables, share_bytes).await {
-        Err(error) if error.code.may_depend_on_rows() && definition.query.plan.has_failing_subquery() => {
+        Err(error) if definition.query.plan.has_failing_subquery() && Fallback::Gates.follows(&error) => {
             definition.query.plan = definition.query.plan.take().gated()?;
             if let Some(relaxable) = &mut definition.why_not {
                 relaxable.plan = relaxable.plan.take().gated()?;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use algebra::Plan;
-use exact::{Code, Error, Expr, Result, Type, Value, Vector};
+use exact::{Cause, Code, Error, Expr, Result, Type, Value, Vector};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
@@ -204,7 +204,7 @@ impl Subject {
     }
 }
 
-/// The same text has been bound with values. So an internal error is that of a place which cannot be left open.
+/// The same text has been bound with values. So a parameter that lacks one stands in a place which cannot be left open.
 fn needs_a_value(error: Error) -> Error {
-    if error.code == Code::INTERNAL { Error { code: Code::DECLINED, ..error } } else { error }
+    if error.cause() == Cause::OpenParameter { Error::new(Code::DECLINED, error.message) } else { error }
 }

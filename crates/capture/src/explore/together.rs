@@ -6,7 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use algebra::{Goal, Source};
-use dataflow::{Batches, Dataflow, Input, Inputs, LOST, Priority};
+use dataflow::{Batches, Dataflow, Input, Inputs, Priority};
+use fallback::Fallback;
 use exact::{Code, Error, Result, Value};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -74,10 +75,7 @@ impl Subject {
 
 /// Passes on an error that the points would meet too, after as long a wait.
 fn unless_final<T>(error: Error) -> Result<Option<T>> {
-    let is_of_binding = ["0A", "42"].iter().any(|class| error.code.as_str().starts_with(class));
-    let is_own =
-        [Code::UNDECLARED, Code::OUT_OF_MEMORY, Code::LIMIT_EXCEEDED, Code::DECLINED, LOST].contains(&error.code);
-    if is_of_binding || is_own || error.code.may_depend_on_rows() { Ok(None) } else { Err(error) }
+    if Fallback::PointByPoint.follows(&error) { Ok(None) } else { Err(error) }
 }
 
 fn with_points(dataflow: &Dataflow, mut inputs: Inputs, points: &Points, slice: Range<usize>) -> Result<Inputs> {

@@ -6,7 +6,8 @@ use std::time::Instant;
 
 use algebra::{Source, Statistics};
 use cluster::Segment;
-use dataflow::{Dataflow, Effort, Input, Key, LOST, NOT_MADE, Output};
+use dataflow::{Dataflow, Effort, Input, Key, Output};
+use fallback::Fallback;
 use exact::{Code, Error, Result};
 use futures::future::OptionFuture;
 use provenance::{CostContext, Footprint, TermQuery, TermSink, Want};
@@ -78,8 +79,7 @@ impl Order {
     async fn fulfil(&self, effort: Effort) -> Result<()> {
         let Order { dataflow: Dataflow { node, .. }, found, key, .. } = self;
         let began = Instant::now();
-        let would_never_fit = |error: &Error| error.code == Code::OUT_OF_MEMORY && !error.is_crowded_out();
-        match self.make(effort).await.or_else(|error| if would_never_fit(&error) { Ok(None) } else { Err(error) }) {
+        match Fallback::Uncached.unless_needed(self.make(effort).await).map(Option::flatten) {
             Ok(Some((level, bytes))) => {
                 tracing::debug!(terms = level.listed.terms, bytes, took = ?began.elapsed(), "cached a level");
                 node.cache.insert(*key, Arc::new(level), bytes);
@@ -92,10 +92,12 @@ impl Order {
                 node.cache.insert(*key, Arc::new(NotWorthMaking(self.want)), 0);
                 count("not_worth_making");
             }
-            Err(error) if error.code == NOT_MADE => return Err(error),
+            Err(error) if error.code == Code::NOT_MADE => return Err(error),
             Err(error) => {
                 count("failed");
-                if error.code == LOST {
+                // Nobody waits for this error, so only this tells of a bug.
+                Fallback::Uncached.count(error.cause());
+                if error.code == Code::LOST {
                     forget_sharded(&node.cache, found);
                 }
                 return Err(error);
@@ -114,7 +116,7 @@ impl Order {
             Levels { found, capture, cached, own: None, pending: None }
         };
         let is_long = effort == Effort::Make && at_hand().polynomials().needs_shards(live);
-        let is_full = |_| Error::new(NOT_MADE, "too many levels are waiting to be made");
+        let is_full = |_| Error::new(Code::NOT_MADE, "too many levels are waiting to be made");
         let _place =
             (is_long && self.gives_way).then(|| cache.line_for_long_pass.try_acquire()).transpose().map_err(is_full)?;
         let _turn = OptionFuture::from(is_long.then(|| cache.long_pass.lock())).await;
@@ -190,7 +192,7 @@ impl TermSink for CacheSink<'_> {
         let (Order { dataflow, manifest, .. }, output) = (self.order, output(&query));
         let table = match dataflow.cached(*manifest, &output, &inputs, self.effort).await {
             // The rows were not few after all.
-            Err(error) if output.replicated && error.code == Code::OUT_OF_MEMORY => {
+            Err(error) if output.replicated && Fallback::Unmerged.follows(&error) => {
                 dataflow.cached(*manifest, &Output { replicated: false, ..output }, &inputs, self.effort).await?
             }
             table => table?,

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use algebra::{Plan, Sources, estimate_rows};
 use dataflow::{Batches, Executor, Input, Inputs, Key, statistics};
+use fallback::Fallback;
 use exact::{Expr, Result, Value};
+use futures::TryFutureExt;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use language::{Declaration, Relaxable};
@@ -171,13 +173,11 @@ impl<'a> Inquiry<'a> {
             }
             Result::<T>::Ok(seen)
         };
-        match observing(relaxed.clone()).await {
-            // It may be the error of a subquery that no row asks for.
-            Err(error) if error.code.may_depend_on_rows() && self.has_failing_subquery => {
-                observing(provenance::gated(relaxed)?).await
-            }
-            outcome => outcome,
-        }
+        let attempt = |is_gated| {
+            let plan = if is_gated { provenance::gated(relaxed.clone()) } else { Ok(relaxed.clone()) };
+            futures::future::ready(plan).and_then(&observing)
+        };
+        Fallback::Gates.retry(self.has_failing_subquery, attempt).await
     }
 
     /// What the query with `set` relaxed shows, or its error on any row. It is read whole only if that is in doubt.

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicUsize;
 
 use algebra::{Fresh, Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs, statistics};
+use fallback::Fallback;
 use exact::{Error, Expr, Result, Value};
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -37,7 +38,7 @@ pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &What
     };
     let mut counted = rows(Care::None).await;
     for care in [Care::SparesValues, Care::KeepsGuards, Care::TestsFallibleLast] {
-        if counted.as_ref().is_err_and(|error| error.code.may_depend_on_rows()) {
+        if counted.as_ref().is_err_and(|error| error.code.may_depend_on_rows() && Fallback::PlainerInquiry.follows(error)) {
             counted = rows(care).await;
         }
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use algebra::{ColumnStatistics, Plan, Source};
 use dataflow::{Input, Inputs};
+use fallback::Fallback;
 use exact::{Bounds, Code, Expr, Result, Vector};
 use futures::TryStreamExt;
 use language::Declaration;
@@ -49,7 +50,7 @@ impl Trials {
         for (plan, preserves_errors) in [(early.clone(), false), (plan.clone(), false), (plan.clone(), true)] {
             let Reads::Terms(found, polynomials) = inquiry.reads else { break };
             match Trials::focused(inquiry, (found, polynomials), plan, declaration, preserves_errors).await {
-                Err(error) if error.code.may_depend_on_rows() || error.code == Code::OUT_OF_MEMORY => {}
+                Err(error) if Fallback::PlainerInquiry.follows(&error) => {}
                 trials => return trials,
             }
         }

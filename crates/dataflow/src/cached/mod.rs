@@ -6,7 +6,7 @@
 //! | It is | Made by | If a node lacks it |
 //! |---|---|---|
 //! | `merged` | its owner, once; the others fetch it through their groups | It cannot: a reader holds the rows, and sends them with its stages. |
-//! | `sharded` | the node that its owner asks for each shard | The stage fails with [`LOST`], and its caller does without the table. |
+//! | `sharded` | the node that its owner asks for each shard | The stage fails with [`Code::LOST`], and its caller does without the table. |
 //!
 //! Either is made by a gather, and so only from a full set of receipts. Pieces that were made at different times are read
 //! together, so **the plan must give the same rows each time**. Like terms are added up in full, within
@@ -39,18 +39,13 @@ use crate::outputs::Output;
 use crate::step::{Started, Step};
 use crate::store::{check_rows, executor_for};
 
-/// A node lacks its piece of a cached table. No client is to hear of it.
-pub const LOST: Code = Code::new(b"WI901");
-/// What was only to be fetched is not there. Nor is a client to hear of that.
-pub const NOT_MADE: Code = Code::new(b"WI902");
-
 /// What so many terms come to shows whether the whole table would be too large.
 const SAMPLE_TERMS_MIN: u64 = 200_000;
 
 /// How far to go for a cached table that takes a scan of the shards.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Effort {
-    /// Unless its owner has it or is making it for an analyst, fail at once with [`NOT_MADE`], and otherwise after a second.
+    /// Unless its owner has it or is making it for an analyst, fail at once with [`Code::NOT_MADE`], and otherwise after a second.
     Fetch,
     Make,
 }
@@ -151,7 +146,7 @@ impl CachedTable {
     pub(crate) fn parts(&self, cache: &Cache, shards: &[Shard]) -> Result<Vec<Part>> {
         let of_shard = |shard: &Shard| match cache.get::<Made>(&self.key.part(shard)).as_deref() {
             Some(Ok(piece)) => Ok(piece.clone()),
-            _ => Err(Error::new(LOST, format!("the cached terms of shard {shard} are gone"))),
+            _ => Err(Error::new(Code::LOST, format!("the cached terms of shard {shard} are gone"))),
         };
         let pieces = match &self.merged {
             Some(piece) => vec![piece.clone()],

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use cluster::{AnyTask, LatencyClass, Shard};
-use exact::{Error, Result};
+use exact::{Code, Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Effort, NOT_MADE, to_keep};
+use super::{Effort, to_keep};
 use crate::cache::Key;
 use crate::node::Dataflow;
 use crate::pools::Priority;
@@ -64,7 +64,7 @@ pub(crate) async fn obtain<E: Errand>(key: Key, step: Step, errand: E, effort: E
         return owned.obtain().await;
     }
     let fetched = tokio::time::timeout(FETCHED_WITHIN, owned.obtain()).await;
-    fetched.unwrap_or_else(|_| Err(Error::new(NOT_MADE, "its owner is still making it")))
+    fetched.unwrap_or_else(|_| Err(Error::new(Code::NOT_MADE, "its owner is still making it")))
 }
 
 impl<E: Errand, S> Owned<E, S> {
@@ -80,7 +80,7 @@ impl<E: Errand> Owned<E> {
                 (Role::Owner, Effort::Make) => self.errand.make(&self.step).await.inspect(|_| {
                     metrics::counter!("whatif_cache_fills_total", "kind" => E::KIND).increment(1);
                 }),
-                (Role::Owner, Effort::Fetch) => Err(Error::new(NOT_MADE, "its owner has not made it yet")),
+                (Role::Owner, Effort::Fetch) => Err(Error::new(Code::NOT_MADE, "its owner has not made it yet")),
                 _ => self.fetch().await,
             };
             to_keep(made, E::bytes)

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use term_executor::Summary;
 
 use super::owned::{Errand, filling, obtain};
-use super::{CachedTable, Effort, Made, NOT_MADE, Piece, Recipe, Tally, add_up_fully, to_keep};
+use super::{CachedTable, Effort, Made, Piece, Recipe, Tally, add_up_fully, to_keep};
 use crate::node::Dataflow;
 use crate::step::{Step, StepRequest};
 use crate::store::check_rows;
@@ -36,7 +36,7 @@ impl Recipe {
         let summary = match (self.cache().get::<Had>(&recipe.key), effort) {
             (None, _) => obtain(recipe.key, self.step.clone(), errand, effort).await?,
             (Some(_), Effort::Make) => errand.make(&self.step).await?,
-            (Some(_), Effort::Fetch) => return Err(Error::new(NOT_MADE, "a piece may be lost")),
+            (Some(_), Effort::Fetch) => return Err(Error::new(Code::NOT_MADE, "a piece may be lost")),
         };
         self.cache().insert(recipe.key, Arc::new(Had), 0);
         Ok(recipe.table(staged.distribution, &summary, None))

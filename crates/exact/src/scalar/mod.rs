@@ -60,7 +60,7 @@ impl Expr {
 }
 
 pub(crate) fn unfilled(parameter: usize) -> Error {
-    Error::internal(format_args!("parameter {parameter} was given no value"))
+    Error::internal(format_args!("parameter {parameter} was given no value")).because(crate::Cause::OpenParameter)
 }
 
 fn mistyped(function: &Function, args: &[Value]) -> Error {

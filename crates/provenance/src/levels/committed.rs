@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use algebra::{Distribution, Plan, Source, estimate_rows};
+use fallback::Fallback;
 use exact::{Code, Error, Result};
 
 use super::{Level, NEGLIGIBLE_TERMS, Polynomials, Subject, is_aggregate};
@@ -170,7 +171,7 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
         let mut round = VecDeque::from(round);
         // Tables are numbered without gaps, so the levels after one that is given up are made again.
         while let Err(error) = self.store_together(&mut round).await {
-            let Some(failed) = round.pop_front().filter(|_| is_only_this_levels(&error)) else { return Err(error) };
+            let Some(failed) = round.pop_front().filter(|_| Fallback::FewerLevels.follows(&error)) else { return Err(error) };
             // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
             if error.code.may_depend_on_rows() && !failed.preserves_errors {
                 round.push_back(Candidate { preserves_errors: true, ..failed });
@@ -226,10 +227,6 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
     }
 }
 
-/// Whether the capture can do without the level that has met this error.
-fn is_only_this_levels(error: &Error) -> bool {
-    error.code.may_depend_on_rows() || [Code::DECLINED, Code::OUT_OF_MEMORY].contains(&error.code)
-}
 
 /// An estimate of the work of storing the tables of terms from `first` on.
 fn work_of(first: u32, registry: &Registry, partitions: u64) -> u64 {

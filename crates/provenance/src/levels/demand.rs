@@ -9,7 +9,8 @@
 //! it is also worth having if those are scattered in the finer level.
 
 use algebra::{Plan, Source, estimate_rows};
-use exact::{Code, Expr, Result};
+use fallback::Fallback;
+use exact::{Expr, Result};
 use language::Declaration;
 
 use super::{Level, NEGLIGIBLE_TERMS, Polynomials};
@@ -153,9 +154,9 @@ impl Polynomials {
                 Ok(()) if registry.terms_read(&level.residual) <= terms_max => {
                     return self.with_cached(level, registry).map(Some);
                 }
+                Err(error) if !Fallback::Uncached.follows(&error) => return Err(error),
                 // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
                 Err(error) if error.code.may_depend_on_rows() => {}
-                Err(error) if error.code != Code::DECLINED => return Err(error),
                 _ => break,
             }
         }
@@ -193,7 +194,7 @@ impl Polynomials {
             is_small.then(|| self.with_cached(level, registry)).transpose()
         };
         match making.await {
-            Err(error) if error.code.may_depend_on_rows() || error.code == Code::DECLINED => Ok(None),
+            Err(error) if Fallback::Uncached.follows(&error) => Ok(None),
             made => Ok(made?.map(|own| Polynomials { is_bracketed: true, ..own })),
         }
     }

@@ -88,7 +88,7 @@ impl From<Error> for Refusal {
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let Error { code, message, hint, position, violation } = self.error;
+        let Error { code, message, hint, position, violation, .. } = self.error;
         let status = match code.as_str() {
             // Any other status says that nothing happened, and proxies send a request again after 503.
             _ if self.has_committed => StatusCode::INTERNAL_SERVER_ERROR,

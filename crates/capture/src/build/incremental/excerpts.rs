@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use algebra::{Plan, Selection, Source};
 use dataflow::{Input, Inputs};
+use fallback::Fallback;
 use exact::{Code, Column, Expr, Function, Result, Type, Value};
 use provenance::Editor as _;
 use tables::{Format, Relation};
@@ -81,7 +82,7 @@ impl Editor<'_> {
         let is_listed = Expr::Call { function: Function::In(values.iter().cloned().collect()), args, ty: Type::Bool };
         let plan = padded_scan(source, table, &self.read[source], vec![is_listed]).first(self.rows_max());
         let rows = match self.collect(plan, &self.inputs).await {
-            Err(error) if error.code == Code::OUT_OF_MEMORY => None,
+            Err(error) if Fallback::InLots.follows(&error) => None,
             held => Some(held?).filter(|held| held.rows() < self.rows_max()).map(|held| Input::Rows(Arc::new(held))),
         };
         self.excerpts.push(Excerpt { source: source.clone(), position, values, rows: rows.clone() });

@@ -27,7 +27,8 @@ use std::collections::BTreeMap;
 use algebra::{Source, Statistics};
 use cluster::Write;
 use dataflow::{Stored, check_budget};
-use exact::{Code, Error, Result, ZoneRules};
+use fallback::Fallback;
+use exact::{Cause, Code, Error, Result, ZoneRules};
 use language::Definition;
 use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
@@ -132,13 +133,11 @@ impl Previous {
         };
         let outcome = match following.await {
             Ok(followed) => Ok(followed),
-            Err(error) if error.code == Code::DECLINED => Err(error.message),
-            Err(error) if error.code == Code::OVER_BUDGET => {
-                Err("its terms have outgrown their plans or budget".into())
-            }
-            Err(error) if error.code.may_depend_on_rows() || concerns_only_the_old(&error) => {
-                Err(format!("following the changes failed ({})", error.code.as_str()))
-            }
+            Err(error) if Fallback::Afresh.follows(&error) => Err(match error.cause() {
+                Cause::Declined => error.message,
+                Cause::OverBudget => "its terms have outgrown their plans or budget".into(),
+                _ => format!("following the changes failed ({})", error.code.as_str()),
+            }),
             Err(error) => return Err(error),
         };
         metrics::counter!("whatif_refreshes_total", "way" => if outcome.is_ok() { "incremental" } else { "afresh" })
@@ -217,11 +216,6 @@ fn check_plans_hold(old: &Capture, definition: &Definition, zones: &ZoneRules) -
     } else {
         Ok(())
     }
-}
-
-/// Whether a capture that is made afresh may be spared this error, since it reads no old file and holds no change in memory.
-fn concerns_only_the_old(error: &Error) -> bool {
-    [Code::UNDECLARED, Code::UNREACHABLE, Code::OUT_OF_MEMORY, tables::UNREADABLE].contains(&error.code)
 }
 
 fn declined<T>(reason: impl Into<String>) -> Result<T> {

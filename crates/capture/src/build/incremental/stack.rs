@@ -7,6 +7,7 @@ use std::time::Instant;
 use algebra::{Plan, Source, Sources, estimate_rows, join_keys, optimize};
 use cluster::{Segment, Staged, WriteId};
 use dataflow::{Dataflow, Input, Inputs, Output, Stored, Storing, check_budget};
+use fallback::Fallback;
 use exact::{Code, Result};
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
@@ -190,7 +191,7 @@ impl<'a> Stack<'a> {
         }
         let mut editor = Editor::new(self.dataflow, plan, &self.sources);
         let added = match Refresh::new(plan, &mut editor, &self.coefficients, self.dataflow.thresholds).added().await {
-            Err(error) if error.code == Code::DECLINED => plan.clone(),
+            Err(error) if Fallback::Recomputed.follows(&error) => plan.clone(),
             added => added?,
         };
         if editor.run(added.first(1)).await?.count == 0 { Ok(()) } else { declined("a key is no longer unique") }
@@ -231,7 +232,7 @@ impl<'a> Stack<'a> {
         let mut patched = None;
         if !is_redefined && !self.is_trivial(query, before, editor.sources()) {
             match self.patched(query, before, &mut editor).await {
-                Err(error) if error.code == Code::DECLINED && !self.is_most_of_the_work(query, before) => {
+                Err(error) if !self.is_most_of_the_work(query, before) && Fallback::Recomputed.follows(&error) => {
                     tracing::debug!(place, reason = error.message, "a table of terms is computed again");
                 }
                 layer => patched = Some(layer?),
