@@ -15,9 +15,9 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use cluster::{Decision, Names, Write, WriteId};
 use exact::{Code, Error, Result};
+use futures::future::BoxFuture;
 use language::{PUBLIC, Privilege};
 use statement::{Call, Role, User};
 use tables::{
@@ -252,25 +252,33 @@ struct Commit<'a> {
     turn: Turn,
 }
 
-#[async_trait]
 impl Publishing for Commit<'_> {
     fn is_administrators(&self) -> bool {
         self.call.user.is_administrator()
     }
 
-    async fn begin_attempt(&self, write: WriteId, names: &[&str]) {
-        // Any attempt before has certainly failed.
-        self.call.interrupt.return_from_commit();
-        self.turn.take(write, names).await;
+    fn begin_attempt<'f>(&'f self, write: WriteId, names: &'f [&'f str]) -> BoxFuture<'f, ()> {
+        Box::pin(async move {
+            // Any attempt before has certainly failed.
+            self.call.interrupt.return_from_commit();
+            self.turn.take(write, names).await;
+        })
     }
 
-    async fn merge(&self, place: usize, ours: &mut Entry, current: Option<&Entry>) -> Result<Grounds> {
-        self.intents[place].merge(self.call, ours, current).await
+    fn merge<'f>(
+        &'f self,
+        place: usize,
+        ours: &'f mut Entry,
+        current: Option<&'f Entry>,
+    ) -> BoxFuture<'f, Result<Grounds>> {
+        Box::pin(async move { self.intents[place].merge(self.call, ours, current).await })
     }
 
-    async fn let_through(&self) -> Result<Grounds> {
-        self.call.transaction.check_history().await?;
-        self.call.check_rights_again().await
+    fn let_through(&self) -> BoxFuture<'_, Result<Grounds>> {
+        Box::pin(async move {
+            self.call.transaction.check_history().await?;
+            self.call.check_rights_again().await
+        })
     }
 
     fn pass_point_of_no_return(&self) -> Result<()> {

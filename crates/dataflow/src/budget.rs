@@ -84,7 +84,8 @@ impl Budget {
             return Err(Error::crowded_out());
         }
         let message = format!("out of memory: intermediate results pass {} MiB", self.limit_bytes >> 20);
-        Err(Error::new(Code::OUT_OF_MEMORY, message).because(Cause::TooLargeToGather)
+        Err(Error::new(Code::OUT_OF_MEMORY, message)
+            .because(Cause::TooLargeToGather)
             .with_hint("Join and group large tables on their distribution key, or ask for fewer rows."))
     }
 }

@@ -10,8 +10,8 @@
 //! Work that is shared may fail for the sake of one output. The others are then run by themselves.
 
 use algebra::{Fresh, Goal, Plan, Source, Subsumption, subsume};
-use fallback::Fallback;
 use exact::{Code, Error, Result};
+use fallback::Fallback;
 use futures::{StreamExt, TryStreamExt, stream};
 use term_executor::Layout;
 

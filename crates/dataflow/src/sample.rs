@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use algebra::{Plan, Source};
-use async_trait::async_trait;
 use cluster::{AnyTask, LatencyClass, Shard};
 use exact::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -56,7 +55,6 @@ impl Survey {
     }
 }
 
-#[async_trait]
 impl Errand for Survey {
     const KIND: &'static str = "survey";
     type Value = Vec<Packed>;
@@ -94,7 +92,6 @@ impl Sample {
     }
 }
 
-#[async_trait]
 impl Job for Sample {
     type Request = SampleRequest;
     type Report = Packed;
@@ -112,7 +109,6 @@ impl Job for Sample {
     }
 }
 
-#[async_trait]
 impl Request for SampleRequest {
     const KIND: &'static str = "sample";
     type Worker = Dataflow;

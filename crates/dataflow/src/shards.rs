@@ -315,7 +315,6 @@ pub struct StageRequest {
     is_encoded: bool,
 }
 
-#[async_trait]
 impl Request for StageRequest {
     const KIND: &'static str = "stage";
     type Worker = Dataflow;

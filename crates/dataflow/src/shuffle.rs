@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use algebra::Distribution;
-use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{Place, Shard, WriteId};
 use exact::{Code, Result, Type};
@@ -72,7 +71,6 @@ impl Dataflow {
 /// The exchange that gives a stage's rows to the shards of their keys.
 pub(crate) struct Repartition;
 
-#[async_trait]
 impl Exchange for Repartition {
     const KIND: &'static str = "shuffle";
     const SENDING_MAX: usize = 1;

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use algebra::{Distribution, Goal, Plan};
 use arrow::buffer::BooleanBuffer;
-use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{AnyTask, Place, Shard, Staged, WriteId};
 use exact::{Code, Error, Result, Type};
@@ -308,7 +307,6 @@ fn parted(batch: Batch, choice: Option<usize>) -> Vec<Batch> {
     vec![part(&chosen), part(&!&chosen)]
 }
 
-#[async_trait]
 impl Job for Store {
     type Request = StoreRequest;
     type Report = Report;
@@ -355,7 +353,6 @@ pub struct StoreRequest {
     storing: Storing,
 }
 
-#[async_trait]
 impl Request for StoreRequest {
     const KIND: &'static str = "store";
     type Worker = Dataflow;

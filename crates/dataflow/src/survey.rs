@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use cluster::{AnyTask, Cluster, Shard};
 use exact::Result;
 use serde::de::DeserializeOwned;
@@ -53,7 +52,6 @@ pub struct Survey<Q> {
     question: Q,
 }
 
-#[async_trait]
 impl<Q: Question> Job for Survey<Q> {
     type Request = Self;
     type Report = (Shard, Vec<Q::Finding>);
@@ -76,7 +74,6 @@ impl<Q: Question> Job for Survey<Q> {
     }
 }
 
-#[async_trait]
 impl<Q: Question> Request for Survey<Q> {
     const KIND: &'static str = Q::KIND;
     type Worker = Cluster;

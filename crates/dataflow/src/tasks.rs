@@ -20,7 +20,6 @@ use tables::{decode, encode, from_cluster, to_cluster};
 use crate::exchange::{Exchange, Exchanges};
 
 /// A task on its way to another node.
-#[async_trait]
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// Tells it from other requests.
     const KIND: &'static str;
@@ -28,7 +27,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     type Worker: Clone + Send + Sync + 'static;
 
     /// The task, on the node that was asked.
-    async fn resolve(self, worker: Self::Worker) -> Result<Arc<dyn AnyTask>>;
+    fn resolve(self, worker: Self::Worker) -> impl Future<Output = Result<Arc<dyn AnyTask>>> + Send;
 
     /// What the gather sends.
     fn to_bytes(&self) -> Bytes {
@@ -86,7 +85,6 @@ impl cluster::Handler for Requests {
 }
 
 /// Work for each of some shards that gives a report and no rows. Most is long, and stages segments.
-#[async_trait]
 pub trait Job: Sized + Send + Sync + 'static {
     /// The form in which it travels, which is often the job itself.
     type Request: Request;
@@ -103,7 +101,7 @@ pub trait Job: Sized + Send + Sync + 'static {
         LatencyClass::Batch
     }
 
-    async fn run(&self, worker: &Worker<Self>, shard: Shard) -> Result<Self::Report>;
+    fn run(&self, worker: &Worker<Self>, shard: Shard) -> impl Future<Output = Result<Self::Report>> + Send;
 
     /// Merges reports on their way to the coordinator, if that makes them smaller.
     fn merge(reports: Vec<Self::Report>) -> Vec<Self::Report> {

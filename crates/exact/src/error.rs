@@ -207,7 +207,9 @@ impl Error {
 
     /// For work that has panicked. The log of the node where it ran has the cause.
     pub fn crashed() -> Error {
-        Error::internal("internal error: the statement's work has crashed").because(Cause::Crash).with_hint("This is a bug in whatif. The nodes' logs have its details.")
+        Error::internal("internal error: the statement's work has crashed")
+            .because(Cause::Crash)
+            .with_hint("This is a bug in whatif. The nodes' logs have its details.")
     }
 
     /// Whether it is [`Error::crashed`], from whichever node.
@@ -217,7 +219,9 @@ impl Error {
 
     /// For want of memory that other statements hold. The statement may well succeed once they are done.
     pub fn crowded_out() -> Error {
-        Error::new(Code::OUT_OF_MEMORY, "out of memory: other statements hold what this one needs").because(Cause::CrowdedOut).with_hint("Nothing was changed. Try again when less is running.")
+        Error::new(Code::OUT_OF_MEMORY, "out of memory: other statements hold what this one needs")
+            .because(Cause::CrowdedOut)
+            .with_hint("Nothing was changed. Try again when less is running.")
     }
 
     /// Whether it is [`Error::crowded_out`], from whichever node.

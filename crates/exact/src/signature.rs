@@ -25,7 +25,9 @@ impl Function {
         match (self, peer) {
             // PostgreSQL reads it as a regular expression.
             (Substring, _) if args[1..].iter().all(Option::is_none) => Type::Text,
-            _ if let Takes::Just(parameters, ..) = self.row().takes => parameters.get(index).copied().unwrap_or(Type::Text),
+            _ if let Takes::Just(parameters, ..) = self.row().takes => {
+                parameters.get(index).copied().unwrap_or(Type::Text)
+            }
             (And | Or, _) => Type::Bool,
             _ if is_condition(index) => Type::Bool,
             (Round | Truncate, _) if index == 1 => Type::Int4,

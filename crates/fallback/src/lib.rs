@@ -96,7 +96,10 @@ impl Fallback {
 
     /// Makes an attempt, and after an error that this answers a second one, which is told so. Unless it `can_differ`
     /// there is only the first.
-    pub async fn retry<T, F>(self, can_differ: bool, attempt: impl Fn(bool) -> F) -> Result<T> where F: Future<Output = Result<T>> {
+    pub async fn retry<T, F>(self, can_differ: bool, attempt: impl Fn(bool) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         let mut is_second = false;
         loop {
             match attempt(is_second).await {

@@ -174,7 +174,8 @@ impl AsStored {
             _ => "See that its query, which pg_views has, takes the right columns of today. Then make it again.".into(),
         };
         let keys = if self.relation.is_none() { " BY (…) fixes the keys of a COMPARE." } else { "" };
-        Error::new(code, format!("{kind} \"{name}\" reads column \"{column}\" of {of}, which has it no longer")).because(Cause::LostColumn)
+        Error::new(code, format!("{kind} \"{name}\" reads column \"{column}\" of {of}, which has it no longer"))
+            .because(Cause::LostColumn)
             .with_hint(remedy + keys)
     }
 

@@ -1,10 +1,10 @@
 //! Committing a transaction, with the work on files that this may need and cause.
 
-use async_trait::async_trait;
 use cluster::WriteId;
 use dataflow::Priority;
 use exact::Result;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use statement::Call;
 use tables::{Committing, Entry, NewFiles, Tail, Turn};
 use term_executor::Batch;
@@ -28,7 +28,6 @@ struct Commit<'a> {
     turn: Turn,
 }
 
-#[async_trait]
 impl Committing for Commit<'_> {
     fn is_serializable(&self) -> bool {
         self.call.settings.is_serializable()
@@ -38,37 +37,48 @@ impl Committing for Commit<'_> {
         self.call.is_autocommit
     }
 
-    async fn give_way(&self, names: &[&str]) {
-        if !self.loader.has_precedence {
-            self.loader.loads.claims.wait(names, None).await;
-        }
+    fn give_way<'f>(&'f self, names: &'f [&'f str]) -> BoxFuture<'f, ()> {
+        Box::pin(async move {
+            if !self.loader.has_precedence {
+                self.loader.loads.claims.wait(names, None).await;
+            }
+        })
     }
 
-    async fn begin_attempt(&self, write: WriteId, names: &[&str]) {
-        // Any attempt before has certainly failed.
-        self.call.interrupt.return_from_commit();
-        self.turn.take(write, names).await;
+    fn begin_attempt<'f>(&'f self, write: WriteId, names: &'f [&'f str]) -> BoxFuture<'f, ()> {
+        Box::pin(async move {
+            // Any attempt before has certainly failed.
+            self.call.interrupt.return_from_commit();
+            self.turn.take(write, names).await;
+        })
     }
 
-    async fn check_rights(&self) -> Result<tables::Grounds> {
-        self.call.check_rights_again().await
+    fn check_rights(&self) -> BoxFuture<'_, Result<tables::Grounds>> {
+        Box::pin(async move { self.call.check_rights_again().await })
     }
 
-    async fn check_constraints(&self, tables: &[tables::Merged]) -> Result<()> {
-        constraints::check_merged(self.call, tables).await
+    fn check_constraints<'f>(&'f self, tables: &'f [tables::Merged]) -> BoxFuture<'f, Result<()>> {
+        Box::pin(constraints::check_merged(self.call, tables))
     }
 
-    async fn cut(&self, write: WriteId, table: &Entry, Tail { file, skipped_rows }: Tail) -> Result<NewFiles> {
-        let dataflow = &self.call.dataflow;
-        let content = FileContent::read(dataflow, &file).await?;
-        let types = table.relations[0].types.clone();
-        let mut writer = FileWriter::new(dataflow.clone(), write, None);
-        let cutting = async move {
-            let batches = without_first(content.decode(&types)?, skipped_rows as usize);
-            writer.push_file(file.segment.place(), file.partition, batches).await?;
-            writer.finish().await
-        };
-        dataflow.node.pools.of(Priority::Bulk).spawn(cutting).await
+    fn cut<'f>(
+        &'f self,
+        write: WriteId,
+        table: &'f Entry,
+        Tail { file, skipped_rows }: Tail,
+    ) -> BoxFuture<'f, Result<NewFiles>> {
+        Box::pin(async move {
+            let dataflow = &self.call.dataflow;
+            let content = FileContent::read(dataflow, &file).await?;
+            let types = table.relations[0].types.clone();
+            let mut writer = FileWriter::new(dataflow.clone(), write, None);
+            let cutting = async move {
+                let batches = without_first(content.decode(&types)?, skipped_rows as usize);
+                writer.push_file(file.segment.place(), file.partition, batches).await?;
+                writer.finish().await
+            };
+            dataflow.node.pools.of(Priority::Bulk).spawn(cutting).await
+        })
     }
 
     fn pass_point_of_no_return(&self) -> Result<()> {

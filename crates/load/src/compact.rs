@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use cluster::{AnyTask, Decision, Names, Shard, WriteId};
 use dataflow::{Job, JobTask, Priority, Request};
 use exact::{Error, Result, Type, Value};
@@ -192,7 +191,6 @@ pub(crate) struct Compaction {
     runs: Vec<Vec<File>>,
 }
 
-#[async_trait]
 impl Job for Compaction {
     type Request = Compaction;
     /// A segment for each of the shard's runs, in order.
@@ -233,7 +231,6 @@ impl Job for Compaction {
     }
 }
 
-#[async_trait]
 impl Request for Compaction {
     const KIND: &'static str = "compact";
     type Worker = Loader;

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use algebra::Thresholds;
-use async_trait::async_trait;
 use bytes::Bytes;
 use cluster::{AnyTask, Place, Shard};
 use dataflow::{Job, JobTask, Priority, Request};
@@ -68,7 +67,6 @@ impl Delivery {
     }
 }
 
-#[async_trait]
 impl Job for Delivery {
     type Request = Parcel;
     type Report = NewFiles;
@@ -108,7 +106,6 @@ pub(crate) struct Parcel {
     content: Bytes,
 }
 
-#[async_trait]
 impl Request for Parcel {
     const KIND: &'static str = "deliver";
     type Worker = Loader;

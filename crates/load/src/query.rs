@@ -2,8 +2,8 @@
 
 use algebra::{Distribution, Fresh, Plan};
 use dataflow::{Inputs, statistics};
-use fallback::Fallback;
 use exact::{Expr, Result, Type};
+use fallback::Fallback;
 use statement::Call;
 use tables::Entry;
 

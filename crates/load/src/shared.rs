@@ -11,7 +11,6 @@
 use std::sync::Arc;
 
 use algebra::Distribution;
-use async_trait::async_trait;
 use cluster::{AnyTask, Shard};
 use dataflow::{Batches, Job, JobTask, Priority, Request, ShardedRows};
 use exact::{Error, Result};
@@ -169,7 +168,6 @@ fn generator<'a>(loader: &'a Loader, path: &str) -> Option<(&'a Arc<dyn Generato
     Some((loader.loads.origins.generators.iter().find(|generator| generator.scheme() == url.scheme())?, url))
 }
 
-#[async_trait]
 impl Job for SharedLoad {
     type Request = SharedLoad;
     type Report = Report;
@@ -201,7 +199,6 @@ impl Job for SharedLoad {
     }
 }
 
-#[async_trait]
 impl Request for SharedLoad {
     const KIND: &'static str = "load";
     type Worker = Loader;

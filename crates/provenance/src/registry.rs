@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Sources, Statistics, estimate_rows, optimize};
-use fallback::Fallback;
 use exact::{Code, Column, Columns, Expr, Function, Result};
+use fallback::Fallback;
 use language::Declaration;
 use serde::{Deserialize, Serialize};
 

@@ -19,9 +19,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use cluster::{Change, Cluster, Decision, Names, Shard, WriteId};
 use exact::{Code, Error, Result};
+use futures::future::BoxFuture;
 use language::{Kind, is_temporary};
 
 use crate::definitions::check_room;
@@ -46,7 +46,6 @@ pub const ALL_NAMES: &str = "";
 pub type Written = BTreeMap<String, BTreeSet<Shard>>;
 
 /// What a commit needs from the statement that asks for it.
-#[async_trait]
 pub trait Committing: Sync {
     /// Whether what the transaction read must be unchanged too.
     fn is_serializable(&self) -> bool;
@@ -55,19 +54,19 @@ pub trait Committing: Sync {
     fn is_autocommit(&self) -> bool;
 
     /// Called before the first attempt to commit, with the names at stake. It may wait for others to go first.
-    async fn give_way(&self, names: &[&str]);
+    fn give_way<'f>(&'f self, names: &'f [&'f str]) -> BoxFuture<'f, ()>;
 
     /// Called first in each attempt. It may wait for others' turns.
-    async fn begin_attempt(&self, write: WriteId, names: &[&str]);
+    fn begin_attempt<'f>(&'f self, write: WriteId, names: &'f [&'f str]) -> BoxFuture<'f, ()>;
 
     /// Fails if the user has lost the right to make these changes. It is asked in each attempt to commit.
-    async fn check_rights(&self) -> Result<Grounds>;
+    fn check_rights(&self) -> BoxFuture<'_, Result<Grounds>>;
 
     /// Fails if the transaction's changes to these tables and the others' together break a constraint.
-    async fn check_constraints(&self, tables: &[Merged]) -> Result<()>;
+    fn check_constraints<'f>(&'f self, tables: &'f [Merged]) -> BoxFuture<'f, Result<()>>;
 
     /// Stages a file with just the tail's rows. That is needed when they were merged with older ones.
-    async fn cut(&self, write: WriteId, table: &Entry, tail: Tail) -> Result<NewFiles>;
+    fn cut<'f>(&'f self, write: WriteId, table: &'f Entry, tail: Tail) -> BoxFuture<'f, Result<NewFiles>>;
 
     /// Called before each swap. It is the last chance to refuse.
     fn pass_point_of_no_return(&self) -> Result<()>;

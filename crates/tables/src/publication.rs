@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use async_trait::async_trait;
 use cluster::{Change, Cluster, Decision, Names, Staged, Write, WriteId};
 use exact::{Error, Result};
+use futures::future::BoxFuture;
 use futures::future::try_join_all;
 
 use crate::definitions::check_room;
@@ -29,19 +29,23 @@ pub struct Publication {
 }
 
 /// What [`publish`] needs from the statement that asks for it. The last four are called in each attempt, in this order.
-#[async_trait]
 pub trait Publishing: Sync {
     /// Whether it may take the last of a table's room for captures.
     fn is_administrators(&self) -> bool;
 
     /// It may wait for others' turns.
-    async fn begin_attempt(&self, write: WriteId, names: &[&str]);
+    fn begin_attempt<'f>(&'f self, write: WriteId, names: &'f [&'f str]) -> BoxFuture<'f, ()>;
 
     /// Gives the entry at this place what it is to keep of the `current` one. It must leave the relations alone.
-    async fn merge(&self, place: usize, ours: &mut Entry, current: Option<&Entry>) -> Result<Grounds>;
+    fn merge<'f>(
+        &'f self,
+        place: usize,
+        ours: &'f mut Entry,
+        current: Option<&'f Entry>,
+    ) -> BoxFuture<'f, Result<Grounds>>;
 
     /// Fails if the statement may no longer commit.
-    async fn let_through(&self) -> Result<Grounds>;
+    fn let_through(&self) -> BoxFuture<'_, Result<Grounds>>;
 
     /// The last chance to refuse.
     fn pass_point_of_no_return(&self) -> Result<()>;

@@ -84,8 +84,12 @@ fn of_another_history(snapshot: &Names) -> exact::Error {
     let restored = "could not serialize access: the cluster was restored since the transaction began";
     let recovered = "could not serialize access: the cluster was recovered since the transaction began";
     let conflict = |message| exact::Error::new(crate::CONFLICT, message);
-    if snapshot.precede_a_recovery() { conflict(recovered).because(exact::Cause::Interrupted) } else { conflict(restored) }
-        .with_hint("Nothing was changed. It is safe to try again.")
+    if snapshot.precede_a_recovery() {
+        conflict(recovered).because(exact::Cause::Interrupted)
+    } else {
+        conflict(restored)
+    }
+    .with_hint("Nothing was changed. It is safe to try again.")
 }
 
 impl Transaction {

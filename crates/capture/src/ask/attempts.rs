@@ -12,8 +12,8 @@ use std::time::Instant;
 
 use algebra::Plan;
 use dataflow::{Dataflow, Executor, Flow, Inputs};
-use fallback::Fallback;
 use exact::{Code, Error, Result};
+use fallback::Fallback;
 use futures::future::{join, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use provenance::{Admission, Evaluation, Form, Valuation};

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use algebra::{Fresh, Goal, Plan, Source, Statistics};
-use async_trait::async_trait;
 use cluster::Segment;
 use dataflow::{Dataflow, Effort, Executor, Held, Input, Inputs, Key, Output, RunReport};
+use exact::{Code, Result, Type, Vector};
 use fallback::Fallback;
-use exact::{Code, Error, Result, Type, Vector};
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use provenance::{CostContext, Keeping, Polynomials, Purpose, Rows, Valuation};
 use tables::{Found, from_cluster};
 use term_executor::{Batch, Layout};
@@ -158,25 +158,37 @@ impl Baseline {
     }
 }
 
-#[async_trait]
 impl provenance::Runner for Runner<'_> {
-    async fn run(&mut self, plan: Plan, rows_max: u64, purpose: Purpose, is_light: bool) -> Result<Option<Rows>> {
-        let (began, inputs, columns) = (Instant::now(), self.inputs(&plan), plan.columns());
-        let shown = self.done.is_some().then(|| (plan.clone(), inputs.clone()));
-        let dataflow = Dataflow { is_light, ..self.dataflow.clone() };
-        let mut flow = dataflow.run_awaited(plan, inputs, self.executor, Goal::Merge).await?;
-        let mut held = self.dataflow.node.transit.hold();
-        while held.rows() <= rows_max
-            && let Some(batch) = flow.batches.try_next().await?
-        {
-            held.push(batch)?;
-        }
-        let fits = held.rows() <= rows_max;
-        if let Some((done, (plan, inputs))) = self.done.as_mut().zip(shown) {
-            let what = format!("{purpose}{}", if fits { "" } else { ", in vain" });
-            done.push(Done { what, rows: held.rows(), took: began.elapsed(), run: Some((plan, inputs, flow.report)) });
-        }
-        Ok(fits.then(|| rows_of(&held, columns.iter().map(|column| column.ty))))
+    fn run(
+        &mut self,
+        plan: Plan,
+        rows_max: u64,
+        purpose: Purpose,
+        is_light: bool,
+    ) -> BoxFuture<'_, Result<Option<Rows>>> {
+        Box::pin(async move {
+            let (began, inputs, columns) = (Instant::now(), self.inputs(&plan), plan.columns());
+            let shown = self.done.is_some().then(|| (plan.clone(), inputs.clone()));
+            let dataflow = Dataflow { is_light, ..self.dataflow.clone() };
+            let mut flow = dataflow.run_awaited(plan, inputs, self.executor, Goal::Merge).await?;
+            let mut held = self.dataflow.node.transit.hold();
+            while held.rows() <= rows_max
+                && let Some(batch) = flow.batches.try_next().await?
+            {
+                held.push(batch)?;
+            }
+            let fits = held.rows() <= rows_max;
+            if let Some((done, (plan, inputs))) = self.done.as_mut().zip(shown) {
+                let what = format!("{purpose}{}", if fits { "" } else { ", in vain" });
+                done.push(Done {
+                    what,
+                    rows: held.rows(),
+                    took: began.elapsed(),
+                    run: Some((plan, inputs, flow.report)),
+                });
+            }
+            Ok(fits.then(|| rows_of(&held, columns.iter().map(|column| column.ty))))
+        })
     }
 
     fn hold(&mut self, id: u32, rows: Rows) -> Result<()> {
@@ -186,47 +198,51 @@ impl provenance::Runner for Runner<'_> {
         Ok(())
     }
 
-    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: Keeping) -> Result<Option<Statistics>> {
-        let Some(manifest) = self.manifest else { return Ok(None) };
-        let (began, (plan, inputs)) = (Instant::now(), self.canonical(plan));
-        let names = Vec::from_iter(inputs.values().map(Input::identity));
-        let key = Key::new(manifest, &("baseline", &plan, names, rows_max, self.dataflow.thresholds));
-        let known = match self.dataflow.node.cache.get::<Kept>(&key) {
-            None => {
-                let layout = Layout::default();
-                let output = Output { plan, layout, homes: vec![], replicated: true, rows_max, may_subsume: false };
-                Box::pin(self.obtain(Baseline { manifest, key, output, inputs }, what)).await?
-            }
-            known => known,
-        };
-        let kept = known.as_ref().and_then(|known| known.0.clone());
-        if let Some(done) = &mut self.done {
-            let what = if what == Keeping::Slices { "baseline in slices" } else { "baseline" };
-            let what = match known.as_deref() {
-                Some(Kept(Some(_))) => format!("Took a kept {what}"),
-                Some(Kept(None)) => format!("Found that a {what} cannot be kept"),
-                None => format!("Did without a {what} that is not kept yet"),
+    fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: Keeping) -> BoxFuture<'_, Result<Option<Statistics>>> {
+        Box::pin(async move {
+            let Some(manifest) = self.manifest else { return Ok(None) };
+            let (began, (plan, inputs)) = (Instant::now(), self.canonical(plan));
+            let names = Vec::from_iter(inputs.values().map(Input::identity));
+            let key = Key::new(manifest, &("baseline", &plan, names, rows_max, self.dataflow.thresholds));
+            let known = match self.dataflow.node.cache.get::<Kept>(&key) {
+                None => {
+                    let layout = Layout::default();
+                    let output = Output { plan, layout, homes: vec![], replicated: true, rows_max, may_subsume: false };
+                    Box::pin(self.obtain(Baseline { manifest, key, output, inputs }, what)).await?
+                }
+                known => known,
             };
-            let rows = kept.as_ref().map_or(0, Input::rows);
-            done.push(Done { what, rows, took: began.elapsed(), run: None });
-        }
-        self.at_hand.extend(kept.clone().map(|kept| (Source::Terms(id), kept)));
-        Ok(kept.and_then(|kept| Some(kept.relation()?.statistics.clone())))
+            let kept = known.as_ref().and_then(|known| known.0.clone());
+            if let Some(done) = &mut self.done {
+                let what = if what == Keeping::Slices { "baseline in slices" } else { "baseline" };
+                let what = match known.as_deref() {
+                    Some(Kept(Some(_))) => format!("Took a kept {what}"),
+                    Some(Kept(None)) => format!("Found that a {what} cannot be kept"),
+                    None => format!("Did without a {what} that is not kept yet"),
+                };
+                let rows = kept.as_ref().map_or(0, Input::rows);
+                done.push(Done { what, rows, took: began.elapsed(), run: None });
+            }
+            self.at_hand.extend(kept.clone().map(|kept| (Source::Terms(id), kept)));
+            Ok(kept.and_then(|kept| Some(kept.relation()?.statistics.clone())))
+        })
     }
 
-    async fn sample(&mut self, id: u32, rows: u64) -> Result<Arc<Rows>> {
-        let table = self.input(id);
-        let taking = async {
-            let held = Box::pin(self.dataflow.sample(&table, rows)).await?;
-            let types = held.batches().iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty);
-            let rows = rows_of(&held, types);
-            let bytes = rows.columns.iter().map(Vector::size_bytes).sum();
-            Ok((rows, bytes))
-        };
-        match self.manifest.map(|manifest| Key::new(manifest, &("sample", table.identity(), rows))) {
-            Some(key) => self.dataflow.node.cache.get_or_make(key, taking).await,
-            None => taking.await.map(|(rows, _)| Arc::new(rows)),
-        }
+    fn sample(&mut self, id: u32, rows: u64) -> BoxFuture<'_, Result<Arc<Rows>>> {
+        Box::pin(async move {
+            let table = self.input(id);
+            let taking = async {
+                let held = Box::pin(self.dataflow.sample(&table, rows)).await?;
+                let types = held.batches().iter().take(1).flat_map(|batch| &batch.columns).map(|column| column.ty);
+                let rows = rows_of(&held, types);
+                let bytes = rows.columns.iter().map(Vector::size_bytes).sum();
+                Ok((rows, bytes))
+            };
+            match self.manifest.map(|manifest| Key::new(manifest, &("sample", table.identity(), rows))) {
+                Some(key) => self.dataflow.node.cache.get_or_make(key, taking).await,
+                None => taking.await.map(|(rows, _)| Arc::new(rows)),
+            }
+        })
     }
 
     fn may_have_null(&self, id: u32, position: usize) -> bool {

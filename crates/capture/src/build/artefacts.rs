@@ -3,8 +3,8 @@
 use algebra::{Sources, Statistics};
 use cluster::Write;
 use dataflow::Stored;
-use fallback::Fallback;
 use exact::{Code, Error, Result};
+use fallback::Fallback;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join3, try_join};
 use language::Definition;

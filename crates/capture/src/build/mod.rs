@@ -21,8 +21,8 @@ use std::collections::BTreeSet;
 
 use algebra::Plan;
 use dataflow::{Executor, Stored, statistics};
-use fallback::Fallback;
 use exact::{Error, Result, Value, ZoneRules};
+use fallback::Fallback;
 use futures::TryStreamExt;
 use futures::future::{OptionFuture, join, join_all, try_join_all};
 use language::{CreateCapture, Declaration, Definition, Table};

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Goal, Plan, Source, Sources, Statistics};
-use async_trait::async_trait;
 use cluster::Segment;
 use dataflow::{Dataflow, Executor, Held, Input, Inputs, Key, statistics};
 use exact::{Column, Result, Vector};
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use provenance::Rows;
 use term_executor::Batch;
 
@@ -56,11 +56,12 @@ impl<'a> Keeper<'a> {
     }
 }
 
-#[async_trait]
 impl provenance::Keeper for Keeper<'_> {
-    async fn run(&mut self, plan: Plan, rows_max: u64) -> Result<Option<Rows>> {
-        let held = gather(self.dataflow, (plan.clone(), self.inputs(&plan)), Goal::Merge, rows_max).await?;
-        Ok((held.rows() <= rows_max).then(|| rows_of(&held, &plan.columns())))
+    fn run(&mut self, plan: Plan, rows_max: u64) -> BoxFuture<'_, Result<Option<Rows>>> {
+        Box::pin(async move {
+            let held = gather(self.dataflow, (plan.clone(), self.inputs(&plan)), Goal::Merge, rows_max).await?;
+            Ok((held.rows() <= rows_max).then(|| rows_of(&held, &plan.columns())))
+        })
     }
 
     fn hold(&mut self, Rows { count, columns }: Rows) -> Result<(Source, Statistics)> {
@@ -71,18 +72,20 @@ impl provenance::Keeper for Keeper<'_> {
         Ok(named)
     }
 
-    async fn run_once(&mut self, plan: Plan, rows_max: u64) -> Result<Option<Rows>> {
-        let names: Option<Vec<_>> = self.inputs(&plan).values().map(Input::identity).collect();
-        let Some((manifest, names)) = self.manifest.filter(|_| self.tables.is_empty()).zip(names) else {
-            return self.run(plan, rows_max).await;
-        };
-        let (key, cache) = (Key::new(manifest, &("folded", &plan, names, rows_max)), &self.dataflow.node.cache);
-        let making = async {
-            let rows = self.run(plan, rows_max).await?;
-            let bytes = rows.iter().flat_map(|rows| &rows.columns).map(Vector::size_bytes).sum();
-            Ok((Folded(rows), bytes))
-        };
-        Ok(cache.get_or_make(key, making).await?.0.clone())
+    fn run_once(&mut self, plan: Plan, rows_max: u64) -> BoxFuture<'_, Result<Option<Rows>>> {
+        Box::pin(async move {
+            let names: Option<Vec<_>> = self.inputs(&plan).values().map(Input::identity).collect();
+            let Some((manifest, names)) = self.manifest.filter(|_| self.tables.is_empty()).zip(names) else {
+                return self.run(plan, rows_max).await;
+            };
+            let (key, cache) = (Key::new(manifest, &("folded", &plan, names, rows_max)), &self.dataflow.node.cache);
+            let making = async {
+                let rows = self.run(plan, rows_max).await?;
+                let bytes = rows.iter().flat_map(|rows| &rows.columns).map(Vector::size_bytes).sum();
+                Ok((Folded(rows), bytes))
+            };
+            Ok(cache.get_or_make(key, making).await?.0.clone())
+        })
     }
 
     fn as_asked(&self, plan: &Plan) -> Result<Plan> {

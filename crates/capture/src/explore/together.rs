@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use algebra::{Goal, Source};
 use dataflow::{Batches, Dataflow, Input, Inputs, Priority};
+use exact::{Error, Result, Value};
 use fallback::Fallback;
-use exact::{Code, Error, Result, Value};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use provenance::{Joint, Points, Rows, Want};

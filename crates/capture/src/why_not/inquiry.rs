@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use algebra::{Plan, Sources, estimate_rows};
 use dataflow::{Batches, Executor, Input, Inputs, Key, statistics};
-use fallback::Fallback;
 use exact::{Expr, Result, Value};
+use fallback::Fallback;
 use futures::TryFutureExt;
 use futures::TryStreamExt;
 use itertools::Itertools;

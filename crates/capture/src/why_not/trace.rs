@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicUsize;
 
 use algebra::{Fresh, Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs, statistics};
-use fallback::Fallback;
 use exact::{Error, Expr, Result, Value};
+use fallback::Fallback;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use language::{Name, Traceable, WhatIf};
@@ -38,7 +38,10 @@ pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &What
     };
     let mut counted = rows(Care::None).await;
     for care in [Care::SparesValues, Care::KeepsGuards, Care::TestsFallibleLast] {
-        if counted.as_ref().is_err_and(|error| error.code.may_depend_on_rows() && Fallback::PlainerInquiry.follows(error)) {
+        if counted
+            .as_ref()
+            .is_err_and(|error| error.code.may_depend_on_rows() && Fallback::PlainerInquiry.follows(error))
+        {
             counted = rows(care).await;
         }
     }

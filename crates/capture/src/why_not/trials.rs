@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use algebra::{ColumnStatistics, Plan, Source};
 use dataflow::{Input, Inputs};
+use exact::{Bounds, Expr, Result, Vector};
 use fallback::Fallback;
-use exact::{Bounds, Code, Expr, Result, Vector};
 use futures::TryStreamExt;
 use language::Declaration;
 use provenance::Polynomials;

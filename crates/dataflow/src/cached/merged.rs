@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use algebra::{Distribution, Goal};
-use async_trait::async_trait;
 use exact::Result;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +20,6 @@ impl Recipe {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Merge(Recipe<()>);
 
-#[async_trait]
 impl Errand for Merge {
     const KIND: &'static str = "merge";
     type Value = Piece;

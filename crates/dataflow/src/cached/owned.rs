@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use cluster::{AnyTask, LatencyClass, Shard};
 use exact::{Code, Error, Result};
 use serde::de::DeserializeOwned;
@@ -25,12 +24,11 @@ use crate::tasks::{Job, JobTask, Request};
 const FETCHED_WITHIN: Duration = Duration::from_secs(1);
 
 /// What an owner does with a step.
-#[async_trait]
 pub(crate) trait Errand: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     const KIND: &'static str;
     type Value: Serialize + DeserializeOwned + Send + Sync;
 
-    async fn make(&self, step: &Step) -> Result<Arc<Self::Value>>;
+    fn make(&self, step: &Step) -> impl Future<Output = Result<Arc<Self::Value>>> + Send;
 
     fn bytes(value: &Self::Value) -> usize;
 }
@@ -101,7 +99,6 @@ impl<E: Errand> Owned<E> {
     }
 }
 
-#[async_trait]
 impl<E: Errand> Job for Owned<E> {
     type Request = OwnedRequest<E>;
     type Report = Arc<E::Value>;
@@ -119,7 +116,6 @@ impl<E: Errand> Job for Owned<E> {
     }
 }
 
-#[async_trait]
 impl<E: Errand> Request for OwnedRequest<E> {
     const KIND: &'static str = E::KIND;
     type Worker = Dataflow;

@@ -8,7 +8,6 @@
 use std::sync::Arc;
 
 use algebra::{Goal, Runs, Stage, Staged};
-use async_trait::async_trait;
 use cluster::{AnyTask, LatencyClass, Shard};
 use exact::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
@@ -49,7 +48,6 @@ pub(crate) struct Spread {
     stages: Vec<Stage>,
 }
 
-#[async_trait]
 impl Errand for Spread {
     const KIND: &'static str = "spread";
     type Value = Summary;
@@ -72,7 +70,6 @@ struct Fill {
     tally: Arc<Tally>,
 }
 
-#[async_trait]
 impl Job for Fill {
     type Request = FillRequest;
     type Report = Summary;
@@ -103,7 +100,6 @@ impl Job for Fill {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FillRequest(Recipe<StepRequest>);
 
-#[async_trait]
 impl Request for FillRequest {
     const KIND: &'static str = "fill";
     type Worker = Dataflow;

@@ -37,7 +37,6 @@ mod rounds;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use cluster::{LatencyClass, Shard};
 use exact::{Code, Error, Result};
 use serde::Serialize;
@@ -52,7 +51,6 @@ pub(crate) use self::roll::{DiskFaults, Inquiry, RollCall};
 pub use self::rounds::Rounds;
 
 /// What the nodes do at the two ends of one kind of exchange. Both are called where no thread may be kept busy.
-#[async_trait]
 pub trait Exchange: Send + Sync + 'static {
     /// Tells it from other exchanges.
     const KIND: &'static str;
@@ -71,15 +69,19 @@ pub trait Exchange: Send + Sync + 'static {
     fn narrowed(sending: &Self::Sending, shards: &[Shard]) -> Option<Self::Sending>;
 
     /// Pushes all the rows that one shard gives.
-    async fn send(
+    fn send(
         worker: Self::Worker,
         sending: Self::Sending,
         shard: Shard,
         outbox: Arc<Outbox>,
-    ) -> Result<Self::Report>;
+    ) -> impl Future<Output = Result<Self::Report>> + Send;
 
     /// Takes all rows of this node's shards. It must read to the end, and must not wait for a permit that a sender may hold.
-    async fn receive(worker: Self::Worker, receiving: Self::Receiving, arrival: Arrival) -> Result<Self::Report>;
+    fn receive(
+        worker: Self::Worker,
+        receiving: Self::Receiving,
+        arrival: Arrival,
+    ) -> impl Future<Output = Result<Self::Report>> + Send;
 
     /// Makes one report of two.
     fn merge(report: &mut Self::Report, other: Self::Report);

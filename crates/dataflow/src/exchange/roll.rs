@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use cluster::{AnyTask, Cluster, Fault, LatencyClass, Shard};
 use exact::{Code, Error, Result};
 use futures::future::join_all;
@@ -191,7 +190,6 @@ pub(crate) struct RollCall {
     left_out: Vec<String>,
 }
 
-#[async_trait]
 impl Request for RollCall {
     const KIND: &'static str = "roll call";
     type Worker = Dataflow;
@@ -201,7 +199,6 @@ impl Request for RollCall {
     }
 }
 
-#[async_trait]
 impl Job for RollCall {
     type Request = RollCall;
     type Report = (Shard, String);
@@ -232,7 +229,6 @@ pub(crate) struct Inquiry {
     latency: LatencyClass,
 }
 
-#[async_trait]
 impl Request for Inquiry {
     const KIND: &'static str = "inquiry";
     type Worker = Dataflow;
@@ -242,7 +238,6 @@ impl Request for Inquiry {
     }
 }
 
-#[async_trait]
 impl Job for Inquiry {
     type Request = Inquiry;
     type Report = Vec<BTreeSet<String>>;

@@ -107,7 +107,10 @@ fn check(referee: &mut Referee, rng: &mut StdRng, function: &Function, types: &[
     let Some(expr) = call(function, args.iter().map(|arg| arg.expr.clone()).collect()) else { return };
     let sql = if *function == Function::Cast { format!("c0::{}", types[1]) } else { call_sql(function, &args) };
     let spelled = |(place, (value, ty)): (usize, (&Value, &Type))| format!("({})::{ty} AS c{place}", value.to_sql(*ty));
-    let query = format!("SELECT {sql} FROM (SELECT {} OFFSET 0) t", values.iter().zip(types).enumerate().map(spelled).join(", "));
+    let query = format!(
+        "SELECT {sql} FROM (SELECT {} OFFSET 0) t",
+        values.iter().zip(types).enumerate().map(spelled).join(", ")
+    );
 
     let ours = expr.evaluate_row(&|column| values[column.id as usize].clone());
     let is_refused = ours.as_ref().is_err_and(|error| error.code == Code::UNSUPPORTED);
@@ -122,7 +125,9 @@ fn check(referee: &mut Referee, rng: &mut StdRng, function: &Function, types: &[
         };
         outcome = format!("PostgreSQL: {theirs}");
     }
-    referee.differences.extend(claim.map(|claim| format!("{query}\n    the table says that it {claim}\n    {outcome}")));
+    referee
+        .differences
+        .extend(claim.map(|claim| format!("{query}\n    the table says that it {claim}\n    {outcome}")));
 }
 
 #[test]

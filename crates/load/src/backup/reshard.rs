@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use cluster::{AnyTask, Move, Shard};
 use dataflow::{Job, JobTask, Priority, Request};
 use exact::Result;
@@ -38,7 +37,6 @@ pub(crate) struct Reshard {
     shards: Vec<Shard>,
 }
 
-#[async_trait]
 impl Job for Reshard {
     type Request = Reshard;
     type Report = NewFiles;
@@ -69,7 +67,6 @@ impl Job for Reshard {
     }
 }
 
-#[async_trait]
 impl Request for Reshard {
     const KIND: &'static str = "reshard";
     type Worker = Loader;

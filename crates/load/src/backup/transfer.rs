@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use cluster::{AnyTask, Link, List, Move, Place, Segment, Shard, Staged, Transplant, Tree};
 use dataflow::{Job, JobTask, Priority, Request};
 use exact::{Code, Result};
@@ -218,7 +217,6 @@ fn relisted(
     Ok(new_heads)
 }
 
-#[async_trait]
 impl Job for Transfer {
     type Request = Transfer;
     type Report = Copied;
@@ -273,7 +271,6 @@ impl Job for Transfer {
     }
 }
 
-#[async_trait]
 impl Request for Transfer {
     const KIND: &'static str = "transfer";
     type Worker = Loader;

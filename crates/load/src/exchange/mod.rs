@@ -18,7 +18,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use algebra::Distribution;
-use async_trait::async_trait;
 use cluster::{LatencyClass, Shard};
 use dataflow::{
     Arrival, Batches, Dataflow, Exchange, Grid, ONE_HOP_NODES_MAX, Outbox, Priority, Rounds, ShardedRows, to_arrow,
@@ -140,7 +139,6 @@ pub(crate) struct Receiving {
     timeout: Duration,
 }
 
-#[async_trait]
 impl Exchange for Loading {
     const KIND: &'static str = "load";
     const SENDING_MAX: usize = MAX_CORES;

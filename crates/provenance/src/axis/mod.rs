@@ -24,8 +24,8 @@ mod raise;
 mod roll_up;
 
 use algebra::{Fresh, Plan, Source, Sources, Statistics, Thresholds, prune};
-use async_trait::async_trait;
 use exact::{Expr, Result, Type, Value};
+use futures::future::BoxFuture;
 use language::{Domain, Edit, Parameter};
 
 use self::cost::Candidate;
@@ -57,16 +57,15 @@ pub struct Points {
 }
 
 /// Runs plans ahead of the points.
-#[async_trait]
 pub trait Keeper: Send {
     /// The plan's rows, unless it has more than so many.
-    async fn run(&mut self, plan: Plan, rows_max: u64) -> Result<Option<Rows>>;
+    fn run(&mut self, plan: Plan, rows_max: u64) -> BoxFuture<'_, Result<Option<Rows>>>;
 
     /// The source by which later plans read these rows.
     fn hold(&mut self, rows: Rows) -> Result<(Source, Statistics)>;
 
     /// As [`Keeper::run`], for terms that later families may want too.
-    async fn run_once(&mut self, plan: Plan, rows_max: u64) -> Result<Option<Rows>>;
+    fn run_once(&mut self, plan: Plan, rows_max: u64) -> BoxFuture<'_, Result<Option<Rows>>>;
 
     /// The statement's own plan, with this one in the capture's place.
     fn as_asked(&self, plan: &Plan) -> Result<Plan>;

@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use algebra::{ColumnStatistics, Distribution, Fresh, Plan, Source, Statistics, prune, without_aliases};
-use async_trait::async_trait;
 use exact::{Column, Expr, Result, Vector};
+use futures::future::BoxFuture;
 use keys::numbering::Keys;
 
 use super::Evaluator;
@@ -18,22 +18,27 @@ pub struct Rows {
 }
 
 /// Runs plans over one capture's terms, and over the further sources that it is given.
-#[async_trait]
 pub trait Runner: Send {
     /// The plan's rows, unless it has more than so many. Its topmost aggregate is expected to have few groups. One that
     /// `is_light` takes little work, however large its tables are.
-    async fn run(&mut self, plan: Plan, rows_max: u64, purpose: Purpose, is_light: bool) -> Result<Option<Rows>>;
+    fn run(
+        &mut self,
+        plan: Plan,
+        rows_max: u64,
+        purpose: Purpose,
+        is_light: bool,
+    ) -> BoxFuture<'_, Result<Option<Rows>>>;
 
     /// Lets later plans read these rows as `Source::Terms(id)`.
     fn hold(&mut self, id: u32, rows: Rows) -> Result<()>;
 
     /// Lets later plans read this one's rows as `Source::Terms(id)`. No scenario is in it, so they are computed once for
     /// all statements. None if they are more than so many, or fail, or are not worth waiting for.
-    async fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: Keeping) -> Result<Option<Statistics>>;
+    fn keep(&mut self, id: u32, plan: Plan, rows_max: u64, what: Keeping) -> BoxFuture<'_, Result<Option<Statistics>>>;
 
     /// About so many of a table's terms, in strips of neighbours from all over it, or all that it has.
     /// It is taken once for all statements.
-    async fn sample(&mut self, id: u32, rows: u64) -> Result<Arc<Rows>>;
+    fn sample(&mut self, id: u32, rows: u64) -> BoxFuture<'_, Result<Arc<Rows>>>;
 
     /// False if a table of terms, or rows that are kept or held, are known to have no NULL at this position.
     fn may_have_null(&self, _id: u32, _position: usize) -> bool {

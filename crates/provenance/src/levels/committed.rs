@@ -12,8 +12,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use algebra::{Distribution, Plan, Source, estimate_rows};
-use fallback::Fallback;
 use exact::{Code, Error, Result};
+use fallback::Fallback;
 
 use super::{Level, NEGLIGIBLE_TERMS, Polynomials, Subject, is_aggregate};
 use crate::classes::{Classes, Line, parameters_in};
@@ -171,7 +171,9 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
         let mut round = VecDeque::from(round);
         // Tables are numbered without gaps, so the levels after one that is given up are made again.
         while let Err(error) = self.store_together(&mut round).await {
-            let Some(failed) = round.pop_front().filter(|_| Fallback::FewerLevels.follows(&error)) else { return Err(error) };
+            let Some(failed) = round.pop_front().filter(|_| Fallback::FewerLevels.follows(&error)) else {
+                return Err(error);
+            };
             // If the query fails at this baseline, scenarios that mend it are still answered from finer levels.
             if error.code.may_depend_on_rows() && !failed.preserves_errors {
                 round.push_back(Candidate { preserves_errors: true, ..failed });
@@ -226,7 +228,6 @@ impl<'a, Sink: TermSink> RollUp<'a, Sink> {
         Ok(())
     }
 }
-
 
 /// An estimate of the work of storing the tables of terms from `first` on.
 fn work_of(first: u32, registry: &Registry, partitions: u64) -> u64 {

@@ -9,8 +9,8 @@
 //! it is also worth having if those are scattered in the finer level.
 
 use algebra::{Plan, Source, estimate_rows};
-use fallback::Fallback;
 use exact::{Expr, Result};
+use fallback::Fallback;
 use language::Declaration;
 
 use super::{Level, NEGLIGIBLE_TERMS, Polynomials};

@@ -6,8 +6,8 @@
 //! The first cut takes some [`Liberties`]. If one goes wrong, the plan is cut again without it.
 
 use algebra::{Plan, Source, Sources, Statistics, join_keys, optimize, prune};
-use fallback::Fallback;
 use exact::{Code, Result};
+use fallback::Fallback;
 use language::{Action, Declaration};
 
 use super::committed::RollUp;
@@ -266,7 +266,9 @@ impl<'a> Draft<'a> {
                 Err(ref error) if error.code == Code::DECLINED && liberties.joins => liberties.joins = false,
                 Err(error) => return Err(error),
             }
-            if let Err(error) = &stored { Fallback::PlainerCut.count(error.cause()); }
+            if let Err(error) = &stored {
+                Fallback::PlainerCut.count(error.cause());
+            }
             let tried = self.registry;
             self = Draft::new(self.subject, self.uncut, tried.unique.clone(), liberties)?;
             if self.registry == tried

@@ -25,8 +25,8 @@ mod rows;
 mod totals;
 
 use algebra::{Fresh, Plan, Source, Sources, Statistics, Thresholds, estimate_rows, prune};
-use async_trait::async_trait;
 use exact::{Code, Column, Error, Result};
+use futures::future::BoxFuture;
 use language::Declaration;
 
 use self::groups::Groups;
@@ -56,7 +56,6 @@ pub struct Changed {
 }
 
 /// Runs plans for one table of terms, and keeps track of which of its stored terms are to go.
-#[async_trait]
 pub trait Editor: Send + Sync {
     /// What is true of each source's rows.
     fn sources(&self) -> &Sources;
@@ -67,10 +66,10 @@ pub trait Editor: Send + Sync {
     fn changed(&self, source: &Source) -> Option<&Changed>;
 
     /// The plan's rows. `Code::DECLINED` if they are too many for one node.
-    async fn run(&mut self, plan: Plan) -> Result<Rows>;
+    fn run(&mut self, plan: Plan) -> BoxFuture<'_, Result<Rows>>;
 
     /// A plan for those of its rows that lie in a few shards, if these can tell them.
-    async fn some_of(&mut self, plan: Plan) -> Result<Option<Plan>>;
+    fn some_of(&mut self, plan: Plan) -> BoxFuture<'_, Result<Option<Plan>>>;
 
     /// Lets later plans read these rows.
     fn hold(&mut self, rows: Rows) -> Result<Source>;

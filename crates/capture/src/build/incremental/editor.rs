@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use algebra::{Distribution, Plan, Source, Sources};
-use async_trait::async_trait;
 use dataflow::{Dataflow, Held, Input, Inputs, executor_for, positions_read, statistics};
 use exact::{Column, Error, Result, Type, Value, Vector};
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 use futures::future::try_join;
 use itertools::Itertools;
 use provenance::{Changed, Rows};
@@ -173,7 +173,6 @@ impl<'a> Editor<'a> {
     }
 }
 
-#[async_trait]
 impl provenance::Editor for Editor<'_> {
     fn sources(&self) -> &Sources {
         &self.sources
@@ -187,29 +186,35 @@ impl provenance::Editor for Editor<'_> {
         self.changes.get(source)
     }
 
-    async fn run(&mut self, plan: Plan) -> Result<Rows> {
-        let (inputs, columns) = (self.inputs_for(&plan).await?, plan.columns());
-        let held = self.collect(plan, &inputs).await?;
-        Ok(rows_of(&held, columns.iter().map(|column| column.ty)))
+    fn run(&mut self, plan: Plan) -> BoxFuture<'_, Result<Rows>> {
+        Box::pin(async move {
+            let (inputs, columns) = (self.inputs_for(&plan).await?, plan.columns());
+            let held = self.collect(plan, &inputs).await?;
+            Ok(rows_of(&held, columns.iter().map(|column| column.ty)))
+        })
     }
 
-    async fn some_of(&mut self, mut plan: Plan) -> Result<Option<Plan>> {
-        if self.local_distribution(&plan).is_none() {
-            return Ok(None);
-        }
-        let count = self.dataflow.cluster.shard_count();
-        let shards =
-            BTreeSet::from_iter((0..count).rev().take(SAMPLED_MAX.min(count.div_ceil(SAMPLED_ONE_IN)) as usize));
-        for source in plan.sources() {
-            let Some(all) = self.inputs[&source].relation().filter(|it| !it.is_replicated()).cloned() else { continue };
-            let some = self.dataflow.loosened_in(vec![all], shards.clone()).await?.remove(0);
-            let some = self.add(Input::Staged(Arc::new(some)));
-            plan.walk_mut(&mut |operator| match operator {
-                Plan::Scan { source: own, .. } if *own == source => *own = some.clone(),
-                _ => {}
-            });
-        }
-        Ok(Some(plan))
+    fn some_of(&mut self, mut plan: Plan) -> BoxFuture<'_, Result<Option<Plan>>> {
+        Box::pin(async move {
+            if self.local_distribution(&plan).is_none() {
+                return Ok(None);
+            }
+            let count = self.dataflow.cluster.shard_count();
+            let shards =
+                BTreeSet::from_iter((0..count).rev().take(SAMPLED_MAX.min(count.div_ceil(SAMPLED_ONE_IN)) as usize));
+            for source in plan.sources() {
+                let Some(all) = self.inputs[&source].relation().filter(|it| !it.is_replicated()).cloned() else {
+                    continue;
+                };
+                let some = self.dataflow.loosened_in(vec![all], shards.clone()).await?.remove(0);
+                let some = self.add(Input::Staged(Arc::new(some)));
+                plan.walk_mut(&mut |operator| match operator {
+                    Plan::Scan { source: own, .. } if *own == source => *own = some.clone(),
+                    _ => {}
+                });
+            }
+            Ok(Some(plan))
+        })
     }
 
     fn hold(&mut self, rows: Rows) -> Result<Source> {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use algebra::{Plan, Selection, Source};
 use dataflow::{Input, Inputs};
+use exact::{Column, Expr, Function, Result, Type, Value};
 use fallback::Fallback;
-use exact::{Code, Column, Expr, Function, Result, Type, Value};
 use provenance::Editor as _;
 use tables::{Format, Relation};
 

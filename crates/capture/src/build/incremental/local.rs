@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use algebra::{Distribution, Plan, Source, Thresholds, optimize};
-use async_trait::async_trait;
 use cluster::{AnyTask, Shard};
 use dataflow::{Dataflow, Input, Job, JobTask, Request, Storing, Written, check_budget, check_rows};
 use exact::{Code, Result, ZoneRules};
@@ -153,7 +152,6 @@ impl Patching {
     }
 }
 
-#[async_trait]
 impl Job for Patching {
     type Request = Patching;
     type Report = Patched;
@@ -211,7 +209,6 @@ impl Job for Patching {
     }
 }
 
-#[async_trait]
 impl Request for Patching {
     const KIND: &'static str = "patch";
     type Worker = Dataflow;

@@ -27,8 +27,8 @@ use std::collections::BTreeMap;
 use algebra::{Source, Statistics};
 use cluster::Write;
 use dataflow::{Stored, check_budget};
-use fallback::Fallback;
 use exact::{Cause, Code, Error, Result, ZoneRules};
+use fallback::Fallback;
 use language::Definition;
 use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
@@ -100,7 +100,7 @@ impl Previous {
             // A lake's file may have been written again, and its snapshot be the same.
             if scope.stored.get(&pinned.name).is_some_and(|now| !pinned.is(&now.entry) || pinned.in_lake.is_some()) {
                 let version = match call.transaction.pinned_unchecked(&found.entry, &pinned.name).await {
-                    Err(error) if concerns_only_the_old(&error) => None,
+                    Err(error) if Fallback::Afresh.answers(&error) => None,
                     version => Some(version?),
                 };
                 changed.insert(pinned.name.clone(), version.filter(|version| pinned.is(&version.entry)));
