@@ -3,6 +3,7 @@
 
 mod campaign;
 mod connection;
+pub mod fallbacks;
 pub mod fuzz;
 pub mod golden;
 pub mod histories;

@@ -18,6 +18,7 @@ use nix::unistd::Pid;
 use serde::Deserialize;
 use tempfile::TempDir;
 
+use crate::fallbacks::{self, Fallbacks};
 use crate::{Connection, Login};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -43,10 +44,11 @@ struct Node {
     child: Option<Child>,
 }
 
-/// Running nodes, which are killed when this is dropped.
+/// Running nodes, which are killed when this is dropped. That panics if one has taken a watched fallback that was not expected.
 pub struct Service {
     nodes: Vec<Node>,
     folder: TempDir,
+    expected_fallbacks: Vec<&'static str>,
     _ports: Vec<UdpSocket>,
     /// How long the log was at the last recovery.
     heeded_bytes: Mutex<usize>,
@@ -64,6 +66,7 @@ impl Service {
         let (port, _ports) = reserve_ports(nodes * PORTS_A_NODE)?;
         let mut service = Service {
             nodes: Vec::new(),
+            expected_fallbacks: Vec::new(),
             _ports,
             heeded_bytes: Mutex::default(),
             folder: tempfile::Builder::new().prefix("whatif-").tempdir_in(parent)?,
@@ -95,6 +98,7 @@ impl Service {
         Ok(Service {
             nodes: commands.into_iter().map(node).collect::<Result<_>>()?,
             folder,
+            expected_fallbacks: vec![],
             _ports: vec![],
             heeded_bytes: Mutex::default(),
         })
@@ -283,6 +287,20 @@ impl Service {
         fs::read_to_string(self.folder().join("log")).unwrap_or_else(|error| error.to_string())
     }
 
+    /// Lets its nodes fall back to these.
+    pub fn expecting(mut self, fallbacks: &[&'static str]) -> Service {
+        self.expected_fallbacks.extend(fallbacks);
+        self
+    }
+
+    /// All that its nodes have logged so far.
+    pub fn fallbacks(&self) -> Fallbacks {
+        let mut counts = Fallbacks::new();
+        let own_logs = self.nodes.iter().filter_map(|node| fs::read_to_string(node.data.with_extension("log")).ok());
+        own_logs.chain([self.log()]).for_each(|log| fallbacks::count(&log, &mut counts));
+        counts
+    }
+
     /// The last lines of the log.
     pub fn log_tail(&self) -> String {
         let log = self.log();
@@ -311,6 +329,13 @@ impl Drop for Service {
                 eprintln!("node {node} may still be running: {error:#}");
             }
         }
+        let mut unexpected = self.fallbacks();
+        if let Ok(path) = std::env::var("DUMP") { use std::io::Write; let mut f = File::options().create(true).append(true).open(path).unwrap(); for (k, n) in &unexpected { f.write_all(format!("{} {} {} {n}\n", k.to, k.after, std::thread::current().name().unwrap_or("?")).as_bytes()).unwrap(); } return; }
+        unexpected.retain(|taken, _| taken.is_watched() && !self.expected_fallbacks.contains(&taken.to.as_str()));
+        assert!(
+            unexpected.is_empty() || std::thread::panicking(),
+            "the nodes have fallen back, which may hide a bug: {unexpected:?}. If that is meant, use Service::expecting."
+        );
     }
 }
 

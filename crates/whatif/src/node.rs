@@ -17,7 +17,7 @@ use crate::clustering::{self, ClusterFlags};
 use crate::generate::Larkspur;
 use crate::process;
 
-const LOG_FILTER: &str = "warn,audit=info,whatif=info,server=info,session=info,capture=info,load=info,dataflow=info,cluster=info,migrate=info";
+const LOG_FILTER: &str = "warn,audit=info,whatif=info,server=info,session=info,capture=info,load=info,dataflow=info,cluster=info,migrate=info,fallback=info";
 
 #[derive(clap::Parser)]
 pub struct NodeFlags {
