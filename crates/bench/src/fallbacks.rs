@@ -12,6 +12,7 @@ const WATCHED: [(&str, &[&str]); 4] = [
     ("PointByPoint", &["TooLarge", "TooLargeToGather"]),
     ("TableExecutor", &["TooLarge", "TooLargeToGather"]),
 ];
+pub const WATCHED_NAMES: [&str; 4] = [WATCHED[0].0, WATCHED[1].0, WATCHED[2].0, WATCHED[3].0];
 /// No fallback is for these. Work that nobody waits for tells of them in this way.
 const BUGS: [&str; 3] = ["Bug", "Crash", "OpenParameter"];
 

@@ -2,6 +2,7 @@
 //! with what it checks.
 
 mod campaign;
+pub mod compare;
 mod connection;
 pub mod fallbacks;
 pub mod fuzz;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bench::load::{self, Pattern, Summary, Target};
-use bench::{Campaign, Login, Service, fuzz, histories, hostile, tpch, why_not};
+use bench::{Campaign, Login, Service, compare, fuzz, histories, hostile, tpch, why_not};
 use clap::{Args, Parser};
 use larkspur::Generator;
 
@@ -22,6 +22,8 @@ enum Command {
     WhyNot(CampaignFlags),
     /// Holds random histories of renames, swaps, drops and reloads to a model.
     Histories(HistoriesFlags),
+    /// Holds a build to an earlier one: no changed answer, no new refusal, and not twice the terms or processor time.
+    Compare(CompareFlags),
     /// Captures TPC-H's queries, holds their scenarios to PostgreSQL, and times each step.
     Tpch(TpchFlags),
     /// Fills a running service with Larkspur's tables and captures.
@@ -130,6 +132,28 @@ struct HistoriesFlags {
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 2)]
     max_alike: usize,
+}
+
+#[derive(Args)]
+struct CompareFlags {
+    /// The earlier program. Times mean something only if both are built with the same profile.
+    old: PathBuf,
+    #[arg(default_value = "target/release/whatif")]
+    new: PathBuf,
+    /// The first of the fuzzer's seeds. It also draws Larkspur's data and scenarios.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Of each of four shapes.
+    #[arg(long, default_value_t = 100)]
+    cases: u64,
+    /// The rows of Larkspur's largest table.
+    #[arg(long, default_value_t = 2_000_000)]
+    calls: u64,
+    #[arg(long, default_value_t = 0.1)]
+    tpch_scale: f64,
+    /// A folder of scripts. Those that the earlier program fails count as gains.
+    #[arg(long, default_value = "crates/whatif/tests/golden")]
+    golden: PathBuf,
 }
 
 #[derive(Args)]
@@ -272,6 +296,7 @@ fn main() -> Result<()> {
         Command::Refreshes(flags) => run_refreshes(flags, fuzz::refreshes::Cases::Small),
         Command::Reloads(flags) => run_refreshes(flags, fuzz::refreshes::Cases::Reloads),
         Command::Histories(flags) => run_histories(flags),
+        Command::Compare(flags) => run_comparison(flags),
         Command::Tpch(flags) => run_tpch(flags),
         Command::Setup(flags) => set_up(flags),
         Command::Load(flags) => run_load(flags),
@@ -320,6 +345,13 @@ fn run_histories(HistoriesFlags { campaign: flags, earlier, max_alike }: Histori
     let report = histories::run(&histories::Options { campaign: flags.campaign(), earlier, max_alike }, keep)?;
     println!("{report}");
     ensure!(report.faults.is_empty(), "whatif differs from the model");
+    Ok(())
+}
+
+fn run_comparison(CompareFlags { old, new, seed, cases, calls, tpch_scale, golden }: CompareFlags) -> Result<()> {
+    let report = compare::run(&old, &new, &compare::Options { seeds: seed..seed + cases, calls, tpch_scale, golden })?;
+    println!("{report}");
+    ensure!(report.changes.is_empty(), "the later build is worse");
     Ok(())
 }
 

@@ -118,6 +118,11 @@ impl Service {
         self.folder.path()
     }
 
+    /// What its first node runs.
+    pub fn program(&self) -> &Path {
+        Path::new(&self.nodes[0].command[0])
+    }
+
     pub fn data(&self, node: usize) -> &Path {
         &self.nodes[node].data
     }
@@ -330,7 +335,17 @@ impl Drop for Service {
             }
         }
         let mut unexpected = self.fallbacks();
-        if let Ok(path) = std::env::var("DUMP") { use std::io::Write; let mut f = File::options().create(true).append(true).open(path).unwrap(); for (k, n) in &unexpected { f.write_all(format!("{} {} {} {n}\n", k.to, k.after, std::thread::current().name().unwrap_or("?")).as_bytes()).unwrap(); } return; }
+        if let Ok(path) = std::env::var("DUMP") {
+            use std::io::Write;
+            let mut f = File::options().create(true).append(true).open(path).unwrap();
+            for (k, n) in &unexpected {
+                f.write_all(
+                    format!("{} {} {} {n}\n", k.to, k.after, std::thread::current().name().unwrap_or("?")).as_bytes(),
+                )
+                .unwrap();
+            }
+            return;
+        }
         unexpected.retain(|taken, _| taken.is_watched() && !self.expected_fallbacks.contains(&taken.to.as_str()));
         assert!(
             unexpected.is_empty() || std::thread::panicking(),

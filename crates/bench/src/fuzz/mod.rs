@@ -17,6 +17,8 @@ mod trial;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 pub use case::{Case, OUTER_QUERY_PERCENT, REFUSING, Request, Shapes};
@@ -27,7 +29,9 @@ use parking_lot::Mutex;
 use trial::{Check, Trial};
 pub use trial::{Step, WAYS};
 
-use crate::Campaign;
+use crate::compare::Record;
+use crate::fallbacks::Fallbacks;
+use crate::{Answer, Campaign};
 
 pub struct Options {
     pub campaign: Campaign,
@@ -72,6 +76,24 @@ pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> R
         Ok(())
     })?;
     Ok(report.into_inner())
+}
+
+/// What a build makes of each seed. Where an answer may depend on the plan, only PostgreSQL can tell a change from a
+/// fault. So an outcome succeeds if it is PostgreSQL's, and its rows are not kept.
+pub(crate) fn records(binary: &Path, oracle: &Oracle, shapes: Shapes, seeds: Range<u64>) -> Result<Vec<(u64, Record)>> {
+    let mut trial = Trial::new(binary, 1, oracle)?;
+    let outcome = |check: Check| match (check.verdict, check.got) {
+        (Verdict::Unjudged(_), _) | (Verdict::PlanDependent(_), Ok(_)) => Ok(Answer::default()),
+        (Verdict::SameRows | Verdict::SameEmptyAnswer | Verdict::SameError, _) => Ok(Answer::default()),
+        (verdict, got) => Err(format!("{:?}: {verdict:?} {:?}", check.step, got.err())),
+    };
+    let record = |seed| {
+        let cpu = |trial: &Trial| trial.service().cpu_time(0).unwrap_or_default();
+        let before = cpu(&trial);
+        let outcomes = trial.run(&Case::of(shapes, seed))?.into_iter().map(outcome).collect();
+        Ok((seed, Record { outcomes, terms: trial.terms, cpu: cpu(&trial).saturating_sub(before) }))
+    };
+    seeds.map(record).collect()
 }
 
 fn finding(trial: &mut Trial, seed: u64, case: Case, mut check: Check) -> Result<Finding> {

@@ -91,12 +91,25 @@ pub struct Trial {
     reference: Reference,
     /// See [`Check::history`].
     history: Vec<String>,
+    /// Of the last case's capture.
+    pub terms: u64,
 }
 
 impl Trial {
     pub fn new(binary: &Path, nodes: usize, oracle: &Oracle) -> Result<Trial> {
         let (service, connections) = start(binary, nodes)?;
-        Ok(Trial { binary: binary.into(), service, connections, reference: Reference::new(oracle)?, history: vec![] })
+        Ok(Trial {
+            binary: binary.into(),
+            service,
+            connections,
+            reference: Reference::new(oracle)?,
+            history: vec![],
+            terms: 0,
+        })
+    }
+
+    pub fn service(&self) -> &Service {
+        &self.service
     }
 
     /// Every check of the case, or none if PostgreSQL cannot load it.
@@ -115,6 +128,7 @@ impl Trial {
                 break;
             }
         }
+        self.terms = self.connections.first_mut().map_or(Ok(0), crate::compare::terms)?;
         self.alter(case, &mut checks)?;
         if self.connections.is_empty() {
             (self.service, self.connections) = start(&self.binary, self.service.node_count())?;
@@ -333,7 +347,7 @@ impl Trial {
 }
 
 fn start(binary: &Path, nodes: usize) -> Result<(Service, Vec<Connection>)> {
-    let service = Service::start(binary, nodes)?;
+    let service = Service::start(binary, nodes)?.expecting(&crate::fallbacks::WATCHED_NAMES);
     let mut connections = (0..nodes).map(|node| service.connect(node)).collect::<Result<Vec<_>>>()?;
     connections.iter_mut().try_for_each(|connection| connection.set_timeout(TIMEOUT))?;
     Ok((service, connections))

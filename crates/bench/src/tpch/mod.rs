@@ -64,7 +64,7 @@ pub fn run(service: &Service, scale: f64, only: &[String], mut measured: impl Fn
 /// PostgreSQL's answer to each scenario of each capture.
 fn reruns(captures: &[Capture], scale: f64, whatif: Option<&mut Connection>) -> Result<Vec<Vec<Answer>>> {
     let oracle = Oracle::start()?;
-    load(&mut Connection::to_oracle(&oracle)?, whatif, scale)?;
+    load(Some(&mut Connection::to_oracle(&oracle)?), whatif, scale)?;
     let rerun_share = |share: &[Capture]| -> Result<Vec<Vec<Answer>>> {
         let mut reference = Connection::to_oracle(&oracle)?;
         let all = |capture| scenarios(capture).iter().map(|(_, each)| rerun(&mut reference, capture, each)).collect();
@@ -77,23 +77,29 @@ fn reruns(captures: &[Capture], scale: f64, whatif: Option<&mut Connection>) -> 
     })
 }
 
-fn captures() -> Vec<Capture> {
+pub(crate) fn captures() -> Vec<Capture> {
     toml::from_str::<Queries>(include_str!("queries.toml")).expect("queries.toml is well formed").capture
 }
 
 /// The baseline, each scenario, and then all of them at once.
-fn scenarios(capture: &Capture) -> Vec<(&str, Vec<String>)> {
+pub(crate) fn scenarios(capture: &Capture) -> Vec<(&str, Vec<String>)> {
     let each = capture.scenarios.iter().map(|scenario| (&*scenario.name, scenario.statements.clone()));
     let together = each.clone().flat_map(|(_, statements)| statements).collect();
     [("baseline", Vec::new())].into_iter().chain(each).chain([("together", together)]).collect()
 }
 
-fn load(reference: &mut Connection, mut whatif: Option<&mut Connection>, scale: f64) -> Result<()> {
+pub(crate) fn load(
+    mut reference: Option<&mut Connection>,
+    mut whatif: Option<&mut Connection>,
+    scale: f64,
+) -> Result<()> {
     for table @ data::Table { name, columns, placement, csv, .. } in &data::TABLES {
         let csv = csv(scale);
-        reference.execute(&format!("CREATE UNLOGGED TABLE {name} ({columns})"))?;
-        reference.copy(name, csv.as_bytes())??;
-        reference.execute(&table.prepare())?;
+        if let Some(reference) = &mut reference {
+            reference.execute(&format!("CREATE UNLOGGED TABLE {name} ({columns})"))?;
+            reference.copy(name, csv.as_bytes())??;
+            reference.execute(&table.prepare())?;
+        }
         if let Some(whatif) = &mut whatif {
             whatif.execute(&format!("CREATE TABLE {name} ({columns}) DISTRIBUTED {placement}"))?;
             whatif.copy(name, csv.as_bytes())??;

@@ -13,7 +13,7 @@ use crate::{Answer, Connection, Service};
 pub fn run(service: &Service, scale: f64, only: &[String], mut measured: impl FnMut(Measurement)) -> Result<()> {
     let oracle = Oracle::start()?;
     let (mut reference, mut connection) = (Connection::to_oracle(&oracle)?, service.connect(0)?);
-    load(&mut reference, Some(&mut connection), scale)?;
+    load(Some(&mut reference), Some(&mut connection), scale)?;
 
     for capture in captures().iter().filter(|capture| only.is_empty() || only.contains(&capture.name)) {
         let (name, create) = (&capture.name, capture.create(&capture.name));

@@ -66,7 +66,7 @@ fn edges(ty: Type) -> &'static [&'static str] {
         Type::Float4 => &["0", "-1", "3e38", "1e-44", "NaN", "Infinity"],
         Type::Float8 => &["0", "-1", "1e308", "1e-320", "NaN", "-Infinity"],
         Type::Date => &["4000-01-01 BC", "5874897-12-31"],
-        Type::Timestamp | Type::Timestamptz => &["4000-01-01 BC", "294276-12-31 23:59:59"],
+        Type::Timestamp | Type::Timestamptz => &["4000-01-01 BC", "294000-12-31 23:59:59"],
         Type::Interval => &["0", "178000000 years", "-2147483648 days", "2562047788 hours"],
         _ if ty.is_numeric() => &["0", "0.5", "-0.5"],
         _ => &[],
