@@ -15,10 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::calendar::{self, DAY, Unit};
 use crate::zone::offset_text;
 use crate::{
-    Code, DateOrder, Error, Expr, Function, Interval, Result, TimeZone, Type, Value, Vector, moment, scalar, signature,
+    Cause, Code, DateOrder, Error, Expr, Function, Interval, Result, TimeZone, Type, Value, Vector, moment, scalar,
+    signature,
 };
-
-const UNDER_DMY: &str = "under DateStyle DMY,";
 
 /// How texts become dates, and how instants and clocks become each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,7 +55,7 @@ impl Dates {
 
     /// Whether a statement has failed for what it would mean with the day first.
     pub fn is_refusal(error: &Error) -> bool {
-        error.code == Code::UNSUPPORTED && error.message.contains(UNDER_DMY)
+        error.cause() == Cause::AmbiguousDate
     }
 
     /// As [`Value::parse`].
@@ -68,8 +67,9 @@ impl Dates {
             && DateOrder::matters_to(text)
             && read(DateOrder::DayFirst).ok() != read(DateOrder::MonthFirst).ok()
         {
-            let message = format!("{UNDER_DMY} this statement cannot tell the day from the month in \"{text}\"");
-            return Err(Error::new(Code::UNSUPPORTED, message).with_hint(
+            let message =
+                format!("under DateStyle DMY, this statement cannot tell the day from the month in \"{text}\"");
+            return Err(Error::new(Code::UNSUPPORTED, message).because(Cause::AmbiguousDate).with_hint(
                 "Write a date as 2026-04-01, read a text with to_date(text, 'DD/MM/YYYY'), or RESET DateStyle.",
             ));
         }

@@ -110,6 +110,8 @@ pub enum Cause {
     Data,
     /// Something that we lack, such as a numeric NaN, or that is too long. It too may lie in a row.
     Unsupported,
+    /// A text whose day and month the session and the statement would read otherwise.
+    AmbiguousDate,
     /// The statement's names, types or rights.
     Statement,
     /// A stored query reads a column that is gone.

@@ -47,7 +47,7 @@ impl Fallback {
     pub fn answers(self, error: &Error) -> bool {
         use Fallback::*;
         let those: &[Fallback] = match error.cause() {
-            Cause::Data | Cause::Unsupported => &[
+            Cause::Data | Cause::Unsupported | Cause::AmbiguousDate => &[
                 Gates,
                 PlainResidual,
                 AllKeys,
