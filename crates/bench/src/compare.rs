@@ -128,7 +128,8 @@ struct Node {
 
 impl Node {
     fn start(binary: &Path) -> Result<Node> {
-        let service = Service::start(binary, 1)?.expecting(&fallbacks::WATCHED_NAMES);
+        let mut service = Service::start(binary, 1)?;
+        service.expect_fallbacks(&fallbacks::WATCHED);
         Ok(Node { connection: service.connect(0)?, service })
     }
 

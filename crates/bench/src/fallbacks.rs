@@ -4,15 +4,12 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-/// Those that stand in for the evaluator, a sweep's plan or the term executor, with the causes for which a test must expect them.
-/// The others are how plans are chosen by trial.
-const WATCHED: [(&str, &[&str]); 4] = [
-    ("PlainResidual", &["Data", "Unsupported", "TooLarge", "TooLargeToGather"]),
-    ("AllKeys", &["Unsupported", "Statement", "OverLimit"]),
-    ("PointByPoint", &["TooLarge", "TooLargeToGather"]),
-    ("TableExecutor", &["TooLarge", "TooLargeToGather"]),
-];
-pub const WATCHED_NAMES: [&str; 4] = [WATCHED[0].0, WATCHED[1].0, WATCHED[2].0, WATCHED[3].0];
+/// A scenario was answered without the evaluator, after an error that was not the scenario's own.
+pub const PLAIN_RESIDUAL: &str = "PlainResidual";
+/// The term executor has run out of memory.
+pub const TABLE_EXECUTOR: &str = "TableExecutor";
+/// These stand in for the quick ways of a scenario. The others are how plans are chosen by trial.
+pub const WATCHED: [&str; 2] = [PLAIN_RESIDUAL, TABLE_EXECUTOR];
 /// No fallback is for these. Work that nobody waits for tells of them in this way.
 const BUGS: [&str; 3] = ["Bug", "Crash", "OpenParameter"];
 
@@ -25,10 +22,10 @@ pub struct Fallback {
 pub type Fallbacks = BTreeMap<Fallback, u64>;
 
 impl Fallback {
-    /// Whether whoever has not expected it is to fail.
-    pub fn is_watched(&self) -> bool {
-        let after = self.after.as_str();
-        BUGS.contains(&after) || WATCHED.iter().any(|(to, causes)| *to == self.to && causes.contains(&after))
+    /// Whether whoever has expected only these is to fail.
+    pub fn is_unexpected(&self, expected: &[&str]) -> bool {
+        BUGS.contains(&self.after.as_str())
+            || (WATCHED.contains(&self.to.as_str()) && !expected.contains(&self.to.as_str()))
     }
 }
 

@@ -320,6 +320,7 @@ fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
     })?;
     println!("{report}");
     ensure!(report.differences() == 0, "whatif differs from PostgreSQL");
+    ensure!(!report.has_too_many_fallbacks(), "too many scenarios were answered without the evaluator");
     Ok(())
 }
 

@@ -293,17 +293,26 @@ impl Service {
     }
 
     /// Lets its nodes fall back to these.
-    pub fn expecting(mut self, fallbacks: &[&'static str]) -> Service {
+    pub fn expect_fallbacks(&mut self, fallbacks: &[&'static str]) {
         self.expected_fallbacks.extend(fallbacks);
-        self
     }
 
     /// All that its nodes have logged so far.
     pub fn fallbacks(&self) -> Fallbacks {
         let mut counts = Fallbacks::new();
-        let own_logs = self.nodes.iter().filter_map(|node| fs::read_to_string(node.data.with_extension("log")).ok());
-        own_logs.chain([self.log()]).for_each(|log| fallbacks::count(&log, &mut counts));
+        self.logs().for_each(|log| fallbacks::count(&log, &mut counts));
         counts
+    }
+
+    fn was_made_short_of_memory(&self) -> bool {
+        self.nodes.iter().flat_map(|node| &node.command).any(|word| word.starts_with("--memory-mib"))
+            || self.logs().any(|log| log.contains("shrink_thresholds"))
+    }
+
+    /// `cluster up` gives each node one of its own.
+    fn logs(&self) -> impl Iterator<Item = String> {
+        let own = self.nodes.iter().filter_map(|node| fs::read_to_string(node.data.with_extension("log")).ok());
+        own.chain([self.log()])
     }
 
     /// The last lines of the log.
@@ -334,22 +343,12 @@ impl Drop for Service {
                 eprintln!("node {node} may still be running: {error:#}");
             }
         }
-        let mut unexpected = self.fallbacks();
-        if let Ok(path) = std::env::var("DUMP") {
-            use std::io::Write;
-            let mut f = File::options().create(true).append(true).open(path).unwrap();
-            for (k, n) in &unexpected {
-                f.write_all(
-                    format!("{} {} {} {n}\n", k.to, k.after, std::thread::current().name().unwrap_or("?")).as_bytes(),
-                )
-                .unwrap();
-            }
-            return;
-        }
-        unexpected.retain(|taken, _| taken.is_watched() && !self.expected_fallbacks.contains(&taken.to.as_str()));
+        let (mut unexpected, mut expected) = (self.fallbacks(), self.expected_fallbacks.clone());
+        expected.extend(self.was_made_short_of_memory().then_some(fallbacks::TABLE_EXECUTOR));
+        unexpected.retain(|taken, _| taken.is_unexpected(&expected));
         assert!(
             unexpected.is_empty() || std::thread::panicking(),
-            "the nodes have fallen back, which may hide a bug: {unexpected:?}. If that is meant, use Service::expecting."
+            "the nodes have fallen back, which may hide a bug: {unexpected:?}. If that is meant, use Service::expect_fallbacks."
         );
     }
 }

@@ -25,9 +25,9 @@ mod writes;
 use std::sync::Arc;
 
 use algebra::Plan;
-use async_trait::async_trait;
 use dataflow::Inputs;
 use exact::{Code, Error, Result};
+use futures::future::BoxFuture;
 use itertools::Itertools;
 use statement::Call;
 use tables::{Constrained, Constraint, Link, Rule};
@@ -38,21 +38,20 @@ use self::search::Search;
 pub use self::writes::{check_all_rows, check_edit, check_insert, check_merged, check_written};
 
 /// The tables around a change.
-#[async_trait]
 pub trait Tables: Sync {
     fn call(&self) -> &Call;
 
     /// The other table of a foreign key. Absent if it cannot be found.
-    async fn linked(&self, link: &Link) -> Result<Option<Arc<Constrained>>>;
+    fn linked<'f>(&'f self, link: &'f Link) -> BoxFuture<'f, Result<Option<Arc<Constrained>>>>;
 
     /// Its whole rows. Absent if the key is checked elsewhere.
-    async fn rows(&self, linked: &Arc<Constrained>) -> Result<Option<Plan>>;
+    fn rows<'f>(&'f self, linked: &'f Arc<Constrained>) -> BoxFuture<'f, Result<Option<Plan>>>;
 
     /// A pruned plan over such rows as it can be run, and what that reads.
-    async fn readable(&self, plan: Plan) -> Result<(Plan, Inputs)>;
+    fn readable(&self, plan: Plan) -> BoxFuture<'_, Result<(Plan, Inputs)>>;
 
     /// Whether an error may quote the table's values to the user.
-    async fn may_quote(&self, table: &Constrained) -> bool;
+    fn may_quote<'f>(&'f self, table: &'f Constrained) -> BoxFuture<'f, bool>;
 }
 
 /// Fails with PostgreSQL's error if the change breaks a constraint.

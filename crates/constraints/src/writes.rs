@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use algebra::{Plan, Source};
-use async_trait::async_trait;
 use dataflow::{Input, Inputs};
 use exact::{Result, Value};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use language::Edit;
 use parking_lot::Mutex;
 use statement::Call;
@@ -62,35 +62,40 @@ impl<'a> Stored<'a> {
     }
 }
 
-#[async_trait]
 impl Tables for Stored<'_> {
     fn call(&self) -> &Call {
         self.call
     }
 
-    async fn linked(&self, link: &Link) -> Result<Option<Arc<Constrained>>> {
-        if let Some(known) = self.entries.lock().get(&link.id) {
-            return Ok(Some(known.constrained()));
-        }
-        let Some(found) = self.call.transaction.linked(link).await? else { return Ok(None) };
-        let table = self.add(&found.entry);
-        self.inputs.lock().insert(source_of(&table), Input::Committed(found, 0));
-        Ok(Some(table))
+    fn linked<'f>(&'f self, link: &'f Link) -> BoxFuture<'f, Result<Option<Arc<Constrained>>>> {
+        Box::pin(async move {
+            if let Some(known) = self.entries.lock().get(&link.id) {
+                return Ok(Some(known.constrained()));
+            }
+            let Some(found) = self.call.transaction.linked(link).await? else { return Ok(None) };
+            let table = self.add(&found.entry);
+            self.inputs.lock().insert(source_of(&table), Input::Committed(found, 0));
+            Ok(Some(table))
+        })
     }
 
-    async fn rows(&self, linked: &Arc<Constrained>) -> Result<Option<Plan>> {
-        Ok(Some(rows_of(linked, &Vec::from_iter(&self.unwritten(linked)))))
+    fn rows<'f>(&'f self, linked: &'f Arc<Constrained>) -> BoxFuture<'f, Result<Option<Plan>>> {
+        Box::pin(async move { Ok(Some(rows_of(linked, &Vec::from_iter(&self.unwritten(linked))))) })
     }
 
-    async fn readable(&self, plan: Plan) -> Result<(Plan, Inputs)> {
-        let all = self.inputs.lock();
-        let inputs = plan.sources().into_iter().map(|source| (source.clone(), all[&source].clone())).collect();
-        Ok((plan, inputs))
+    fn readable(&self, plan: Plan) -> BoxFuture<'_, Result<(Plan, Inputs)>> {
+        Box::pin(async move {
+            let all = self.inputs.lock();
+            let inputs = plan.sources().into_iter().map(|source| (source.clone(), all[&source].clone())).collect();
+            Ok((plan, inputs))
+        })
     }
 
-    async fn may_quote(&self, table: &Constrained) -> bool {
-        let entry = self.entries.lock()[&table.id].clone();
-        self.call.may_read_now(&entry).await
+    fn may_quote<'f>(&'f self, table: &'f Constrained) -> BoxFuture<'f, bool> {
+        Box::pin(async move {
+            let entry = self.entries.lock()[&table.id].clone();
+            self.call.may_read_now(&entry).await
+        })
     }
 }
 

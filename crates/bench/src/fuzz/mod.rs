@@ -30,8 +30,12 @@ use trial::{Check, Trial};
 pub use trial::{Step, WAYS};
 
 use crate::compare::Record;
-use crate::fallbacks::Fallbacks;
+use crate::fallbacks::{Fallbacks, PLAIN_RESIDUAL};
 use crate::{Answer, Campaign};
+
+/// The evaluator may fail where a plain scan does not. It does so for about one scenario in 600, and mostly for all of one case.
+const PLAIN_RESIDUAL_ONE_IN: u64 = 100;
+const PLAIN_RESIDUAL_IN_ANY_CAMPAIGN: u64 = 40;
 
 pub struct Options {
     pub campaign: Campaign,
@@ -56,6 +60,7 @@ pub struct Report {
     pub verdicts: BTreeMap<(Step, Verdict), (u64, u64)>,
     /// How many scenarios with the same rows took each of [`WAYS`].
     pub ways: BTreeMap<&'static str, u64>,
+    pub fallbacks: Fallbacks,
     shrunk: BTreeMap<(Step, Verdict), usize>,
 }
 
@@ -72,6 +77,9 @@ pub fn run(options: &Options, found: impl Fn(Finding) -> Result<()> + Sync) -> R
             if let Some(check) = shown {
                 found(finding(&mut trial, seed, case, check)?)?;
             }
+        }
+        for (taken, count) in trial.service().fallbacks() {
+            *report.lock().fallbacks.entry(taken).or_default() += count;
         }
         Ok(())
     })?;
@@ -118,6 +126,13 @@ impl Report {
         self.count(|_, verdict| matches!(verdict, Verdict::Difference(_)))
     }
 
+    /// Whether so many scenarios have done without the evaluator that its errors cannot all be meant.
+    pub fn has_too_many_fallbacks(&self) -> bool {
+        let plain: u64 =
+            self.fallbacks.iter().filter(|(taken, _)| taken.to == PLAIN_RESIDUAL).map(|(_, count)| count).sum();
+        plain > PLAIN_RESIDUAL_IN_ANY_CAMPAIGN + self.count(|step, _| step == Step::Scenario) / PLAIN_RESIDUAL_ONE_IN
+    }
+
     /// Counts a case's checks, and returns the first that should be shrunk.
     fn record(&mut self, seed: u64, checks: Vec<Check>, options: &Options) -> Option<Check> {
         self.cases += 1;
@@ -140,6 +155,9 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for ((step, verdict), (count, seed)) in &self.verdicts {
             writeln!(f, "{count:>8}  {:<11} {verdict:?}  (first at seed {seed})", format!("{step:?}"))?;
+        }
+        for (taken, count) in &self.fallbacks {
+            writeln!(f, "{count:>8}  fell back to {} after {}", taken.to, taken.after)?;
         }
         writeln!(f, "Ways to the same rows: {:?}", self.ways)?;
         let unsupported = |at| self.count(|step, verdict| step == at && matches!(verdict, Verdict::Unsupported(_)));

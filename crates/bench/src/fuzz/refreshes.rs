@@ -37,6 +37,7 @@ pub fn run(
     let tally = Mutex::new(BTreeMap::new());
     campaign.deal(|seeds| {
         let mut service = Service::start(&campaign.binary, campaign.nodes)?;
+        service.expect_fallbacks(&crate::fallbacks::WATCHED);
         let lakes = tempfile::tempdir()?;
         if cases == Cases::Reloads {
             let path = lakes.path().to_string_lossy();

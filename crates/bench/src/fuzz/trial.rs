@@ -128,7 +128,7 @@ impl Trial {
                 break;
             }
         }
-        self.terms = self.connections.first_mut().map_or(Ok(0), crate::compare::terms)?;
+        self.terms = self.connections.first_mut().and_then(|first| crate::compare::terms(first).ok()).unwrap_or(0);
         self.alter(case, &mut checks)?;
         if self.connections.is_empty() {
             (self.service, self.connections) = start(&self.binary, self.service.node_count())?;
@@ -347,7 +347,9 @@ impl Trial {
 }
 
 fn start(binary: &Path, nodes: usize) -> Result<(Service, Vec<Connection>)> {
-    let service = Service::start(binary, nodes)?.expecting(&crate::fallbacks::WATCHED_NAMES);
+    let mut service = Service::start(binary, nodes)?;
+    // The report holds them to their shares.
+    service.expect_fallbacks(&crate::fallbacks::WATCHED);
     let mut connections = (0..nodes).map(|node| service.connect(node)).collect::<Result<Vec<_>>>()?;
     connections.iter_mut().try_for_each(|connection| connection.set_timeout(TIMEOUT))?;
     Ok((service, connections))

@@ -10,11 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use algebra::{Plan, Source};
-use async_trait::async_trait;
 use constraints::{Tables, Touch, rows_of, source_of};
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use futures::future::join_all;
 use language::{Change, Edit, Step, WhatIf};
 use parking_lot::Mutex;
@@ -223,72 +223,80 @@ impl<'a> Supposed<'a> {
     }
 }
 
-#[async_trait]
 impl Tables for Supposed<'_> {
     fn call(&self) -> &Call {
         self.database.call
     }
 
-    async fn linked(&self, link: &Link) -> Result<Option<Arc<Constrained>>> {
-        let is_as_captured = matches!(self.suspect.table, Version::Captured(_)) || self.own_name(link.id).is_some();
-        let version = match (self.database.as_captured(link.id).filter(|_| is_as_captured), self.in_scope(link.id)) {
-            (Some(captured), _) => Some(captured),
-            // The capture has all that has an enforced key to its own tables.
-            _ if self.own_name(self.suspect.table.constrained().id).is_some() => None,
-            (None, Some((_, found))) => Some(Version::Today(found.clone())),
-            (None, None) => self.call().transaction.linked(link).await?.map(Version::Today),
-        };
-        Ok(version.map(|version| self.add(version)))
-    }
-
-    async fn rows(&self, linked: &Arc<Constrained>) -> Result<Option<Plan>> {
-        let Database { call, scope, .. } = self.database;
-        // The key is newer than the capture.
-        let is_new = self.own_name(linked.id).is_some() && self.database.as_captured(linked.id).is_none();
-        let around =
-            call.captures_around.first().filter(|_| call.has_captured_types && self.database.captured.is_none());
-        if is_new || around.into_iter().flat_map(pinned).any(|own| own.id == linked.id) {
-            return Ok(None);
-        }
-        for name in &self.suspect.passed_over {
-            // That capture's database has taken both statements in.
-            if captured_as(scope, name).any(|(_, id)| id == linked.id) {
-                return Ok(None);
-            } else if scope.name_now(name) == linked.table.name {
-                let hint = "The scenario changes it, and a foreign key depends on that change.";
-                let message = format!("permission denied for table {}", linked.table.name);
-                return Err(Error::new(Code::NOT_PERMITTED, message).with_hint(hint));
-            }
-        }
-        Ok(Some(rows_of(linked, &self.earlier_edits(linked)?)))
-    }
-
-    async fn readable(&self, mut plan: Plan) -> Result<(Plan, Inputs)> {
-        let mut inputs = Inputs::new();
-        for source in plan.sources() {
-            let version = self.versions.lock()[&source].clone();
-            let found = match version {
-                Version::Today(found) => found,
-                Version::Captured(table) => {
-                    self.with_variables(&mut plan, &table, &mut inputs);
-                    if !plan.sources().contains(&source) {
-                        continue;
-                    }
-                    let (capture, _) = self.database.captured.expect("it has captured the table");
-                    let pin = self.call().transaction.pinned_by_id(&capture.entry, table.id).await?;
-                    pin.ok_or_else(|| self.lost(&table, "is gone"))?
-                }
+    fn linked<'f>(&'f self, link: &'f Link) -> BoxFuture<'f, Result<Option<Arc<Constrained>>>> {
+        Box::pin(async move {
+            let is_as_captured = matches!(self.suspect.table, Version::Captured(_)) || self.own_name(link.id).is_some();
+            let version = match (self.database.as_captured(link.id).filter(|_| is_as_captured), self.in_scope(link.id))
+            {
+                (Some(captured), _) => Some(captured),
+                // The capture has all that has an enforced key to its own tables.
+                _ if self.own_name(self.suspect.table.constrained().id).is_some() => None,
+                (None, Some((_, found))) => Some(Version::Today(found.clone())),
+                (None, None) => self.call().transaction.linked(link).await?.map(Version::Today),
             };
-            inputs.insert(source, Input::Committed(found, 0));
-        }
-        Ok((plan, inputs))
+            Ok(version.map(|version| self.add(version)))
+        })
     }
 
-    async fn may_quote(&self, table: &Constrained) -> bool {
-        match (self.database.captured.zip(self.own_name(table.id)), self.in_scope(table.id)) {
-            (Some(((capture, _), name)), _) => self.call().may_tell_of_rows(&capture.entry, name).await,
-            (None, Some((_, found))) => self.call().may_read_now(&found.entry).await,
-            (None, None) => false,
-        }
+    fn rows<'f>(&'f self, linked: &'f Arc<Constrained>) -> BoxFuture<'f, Result<Option<Plan>>> {
+        Box::pin(async move {
+            let Database { call, scope, .. } = self.database;
+            // The key is newer than the capture.
+            let is_new = self.own_name(linked.id).is_some() && self.database.as_captured(linked.id).is_none();
+            let around =
+                call.captures_around.first().filter(|_| call.has_captured_types && self.database.captured.is_none());
+            if is_new || around.into_iter().flat_map(pinned).any(|own| own.id == linked.id) {
+                return Ok(None);
+            }
+            for name in &self.suspect.passed_over {
+                // That capture's database has taken both statements in.
+                if captured_as(scope, name).any(|(_, id)| id == linked.id) {
+                    return Ok(None);
+                } else if scope.name_now(name) == linked.table.name {
+                    let hint = "The scenario changes it, and a foreign key depends on that change.";
+                    let message = format!("permission denied for table {}", linked.table.name);
+                    return Err(Error::new(Code::NOT_PERMITTED, message).with_hint(hint));
+                }
+            }
+            Ok(Some(rows_of(linked, &self.earlier_edits(linked)?)))
+        })
+    }
+
+    fn readable(&self, mut plan: Plan) -> BoxFuture<'_, Result<(Plan, Inputs)>> {
+        Box::pin(async move {
+            let mut inputs = Inputs::new();
+            for source in plan.sources() {
+                let version = self.versions.lock()[&source].clone();
+                let found = match version {
+                    Version::Today(found) => found,
+                    Version::Captured(table) => {
+                        self.with_variables(&mut plan, &table, &mut inputs);
+                        if !plan.sources().contains(&source) {
+                            continue;
+                        }
+                        let (capture, _) = self.database.captured.expect("it has captured the table");
+                        let pin = self.call().transaction.pinned_by_id(&capture.entry, table.id).await?;
+                        pin.ok_or_else(|| self.lost(&table, "is gone"))?
+                    }
+                };
+                inputs.insert(source, Input::Committed(found, 0));
+            }
+            Ok((plan, inputs))
+        })
+    }
+
+    fn may_quote<'f>(&'f self, table: &'f Constrained) -> BoxFuture<'f, bool> {
+        Box::pin(async move {
+            match (self.database.captured.zip(self.own_name(table.id)), self.in_scope(table.id)) {
+                (Some(((capture, _), name)), _) => self.call().may_tell_of_rows(&capture.entry, name).await,
+                (None, Some((_, found))) => self.call().may_read_now(&found.entry).await,
+                (None, None) => false,
+            }
+        })
     }
 }

@@ -39,7 +39,7 @@ fn column(place: usize, ty: Type) -> Expr {
 fn call(function: &Function, mut args: Vec<Expr>) -> Option<Expr> {
     match (function, &args[..]) {
         (Function::Cast, [_, to]) => Some(to.ty()).and_then(|to| args.remove(0).cast(to).ok()),
-        (Function::In(_), [arg]) if !arg.ty().is_integer() => None,
+        (Function::In(_), [arg]) | (Function::OnlyRow, [arg, _]) if !arg.ty().is_integer() => None,
         // Only the planner makes it, and without the binder's help.
         (Function::Fails, [_]) => Some(Expr::Call { function: Function::Fails, args, ty: Type::Bool }),
         // The binder spells these otherwise, or gives them no other number of arguments.

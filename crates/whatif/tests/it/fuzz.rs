@@ -21,6 +21,7 @@ fn without_differences(nodes: usize, threads: usize, seeds: Range<u64>, shapes: 
     });
     let report = report.unwrap();
     assert_eq!(report.differences(), 0, "{report}");
+    assert!(!report.has_too_many_fallbacks(), "{report}");
     report
 }
 

@@ -166,6 +166,7 @@ fn terms_that_cannot_fold_are_sorted_by_what_a_scattered_change_picks() -> Resul
 #[test]
 fn a_rounded_sum_of_quotients_folds_and_a_tie_is_left_to_the_rows() -> Result<()> {
     let mut star = wide(1, "wait")?;
+    star.service.expect_fallbacks(&[bench::fallbacks::PLAIN_RESIDUAL]);
     let query =
         "SELECT round(sum(id * w / 12), 2), round(avg(x * id / (w + 3)), 4) FROM f JOIN tags USING (b) WHERE tag = 0";
     star.capture(query, "UPDATE tags SET w; DELETE FROM f")?;
@@ -184,6 +185,7 @@ fn a_rounded_sum_of_quotients_folds_and_a_tie_is_left_to_the_rows() -> Result<()
 #[test]
 fn integers_fold_and_still_overflow_just_where_a_row_does() -> Result<()> {
     let mut star = wide(1, "wait")?;
+    star.service.expect_fallbacks(&[bench::fallbacks::PLAIN_RESIDUAL]);
     let query = "SELECT sum(id * m + (60000 - id) * m) FROM f JOIN b USING (b)";
     star.capture(query, "UPDATE b SET m")?;
     assert!(star.ask(query, "UPDATE b SET m = m + 1")?.contains("Bracketed"));

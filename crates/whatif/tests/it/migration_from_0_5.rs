@@ -8,7 +8,7 @@ use crate::formats::tar;
 use crate::migration::{Archived, formats};
 use crate::migration_from_0_4::{check_is_built_on, depot_of, is_in_doubt, lay_lake, restored, scalar};
 
-/// Every answer is the released program's, no capture is in doubt, and all can be built on.
+/// Every answer is the released program's, and no capture is in doubt.
 fn check_whole(service: &Service) -> Result<()> {
     (0..service.node_count()).try_for_each(|node| await_health(service, node))?;
     bench::golden::run(service, &formats().join("shapes.slt"))?;
@@ -19,13 +19,14 @@ fn check_whole(service: &Service) -> Result<()> {
         assert!(!is_in_doubt(client, &capture)?, "{capture}");
     }
     assert_eq!(scalar(client, "WHAT IF (UPDATE dues SET fee = fee * 2) SELECT * FROM owed")?, "44.50");
-    check_is_built_on(service)
+    Ok(())
 }
 
 fn open(kind: &str) -> Result<()> {
     let Archived { service, .. } = &mut depot_of("0.5.0", kind)?;
     (0..service.node_count()).try_for_each(|node| service.restart(node))?;
-    check_whole(service)
+    check_whole(service)?;
+    check_is_built_on(service)
 }
 
 #[test]
@@ -49,5 +50,8 @@ fn a_backup_is_restored_whole() -> Result<()> {
     tar("--extract", &formats().join("0.5.0-voters.tar.gz"), folder.path())?;
     let service = restored(1, folder.path(), "outside/archive")?;
     lay_lake(folder.path())?;
-    check_whole(&service)
+    check_whole(&service)?;
+    // The first refresh after any restore starts afresh.
+    service.connect(0)?.execute("REFRESH CAPTURE by_plan")?;
+    check_is_built_on(&service)
 }
