@@ -13,7 +13,7 @@ REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requiremen
 CLIENT_REQUIREMENTS := $(foreach name,drivers dbt lakes superset,target/$(name)/requirements.txt)
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build dist demo test superset promises bugs speed lint build-tools test-tools
+.PHONY: build dist demo quick test superset promises bugs speed lint build-tools test-tools
 
 build: build-tools
 	@scripts/install etcd
@@ -28,14 +28,19 @@ dist: $(DIST_PYTHON)/requirements.txt
 demo: build
 	$(WHATIF) demo
 
-test: build-tools test-tools
-	cargo test --release --locked --workspace --no-fail-fast
+# The golden scripts, PostgreSQL's dialect and the stored formats. T names other tests: `make quick T=refresh::`.
+T := golden:: dialect:: schema:: migration_from_0_5::
+quick: build-tools test-tools
+	cargo test --locked --workspace --test it -- $(T)
+
+test: build test-tools
+	WHATIF_OPTIMISED=$(abspath $(WHATIF)) cargo test --locked --workspace --no-fail-fast
 	$(MAKE) promises
 	$(MAKE) bugs
 
 # Superset takes minutes to install, so `test` leaves it out.
 superset: build-tools target/superset/requirements.txt
-	cargo test --release --locked --workspace --test it -- --ignored clients::superset
+	cargo test --locked --workspace --test it -- --ignored clients::superset
 
 # Breaks a cluster under load, and holds it to its promises. See docs/promises.md for longer runs.
 promises: build test-tools
@@ -56,7 +61,7 @@ speed: build $(SPEED_PYTHON)/requirements.txt
 
 lint: build-tools $(PYTHON)/requirements.txt $(WORKBENCH)/node_modules
 	cargo fmt --all --check
-	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	cargo clippy --locked --workspace --all-targets -- -D warnings
 	scripts/lint-python
 	scripts/list-bugs --check
 	cat promises/planted/*.patch | patch --dry-run --quiet --fuzz 0 --strip 1

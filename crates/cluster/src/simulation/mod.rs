@@ -9,7 +9,7 @@
 //! these at once, with twins, cloned disks and false catalogs. `voting` runs the voters' supervision on a model of etcd.
 //! `delegates` aims at those, and `crowds` counts what hundreds of nodes cost the voters.
 //!
-//! `SEEDS=100..200 cargo test --release -p cluster simulation` chooses the seeds.
+//! `SEEDS=100..200 cargo test --workspace --lib simulation` chooses the seeds.
 
 mod assortment;
 mod bad_files;
