@@ -14,6 +14,7 @@ A write, a commit and a scenario differ only in how they make those plans (`cons
 | Two writers | The second compares the two changes as it commits | `40001` for any two appends to a table with a key. A `COPY` from a client cannot be tried again. |
 | A table that the capture does not read | It is pinned beside the capture's own, only for checks | Making it one of its own. A price sheet that refers to `plans` would then be read as captured, and give a wrong figure. Today's rows would admit a plan that the figures lack. |
 | When is a scenario checked? | Beside its answer, once it is admitted | As its statements are bound. Whether `SET rate = -1 WHERE secret > 5` fails would tell a grantee the secret. |
+| What may a failure tell? | Only columns that the asker may read, or that a line names. Otherwise `42501`, before any row is read | Not checking for her. She would get figures for scenarios that cannot be. Refusing only what fails tells just as much. |
 | When is a key checked? | When the statement ends | Row by row, as PostgreSQL does. That depends on the order of its pages, which we lack. |
 
 **What spares a query.** In this order: the statement sets no constrained column; its rows are spelled out; the columns' ranges decide; a foreign key's ranges leave at most

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1128 are mended, and 55 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1135 are mended, and 55 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -297,6 +297,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1128 are mended
 | [The folders `app=1.1` and `app=1.10` become one value](folders_1_1_and_1_10_become_one_value.md) |  |
 | [A folder's value was rounded, if other files stored its column in a narrower type](folders_value_is_rounded_to_older_files_type.md) |  |
 | [Two files whose hashes share 32 bits are read with one footer](footer_cache_confuses_files.md) |  |
+| [A foreign key compared a `timestamptz` with a date in UTC](foreign_key_compares_in_utc.md) | PostgreSQL accepts such a key. Here it needs one type on both sides, or `NOT ENFORCED`. |
 | [A scenario with a table's former name still gave the baseline after a drop, and in a subquery](former_name_is_lost_on_the_way.md) | An optional field in a capture's record. |
 | [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | In that case the catalog waits for one more voter with a good log. A voter that has missed the replacement of two others learns anew. A log that last ran under an earlier version has no electorate, and is not held back. |
 | [Under grouping sets, a function was taken for its namesake or its operator](function_is_taken_for_its_namesake_among_keys.md) | That refusal. `SELECT mod(k, 2) … GROUP BY ROLLUP (k % 2)` now gets `42803`, as in PostgreSQL. |
@@ -361,6 +362,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1128 are mended
 | [A name of over 63 bytes was not truncated](long_names_are_not_truncated.md) | A statement that has a long name goes through the list of all relations. A name inside a bound parameter of `what_if` is not truncated, and has to be written as it is stored. |
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
 | [A merge of small segments could take two that were no neighbours](merge_finds_a_run_around_another.md) |  |
+| [`MERGE` took away a key that `RESTRICT` protects](merge_ignores_restrict.md) | Under `RESTRICT`, a query for each edit, and a second pass over the lots. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
 | [A `varchar` that `USING` merges was listed as `text`, and some untyped operands were refused](merged_varchar_is_listed_as_text.md) |  |
 | [With two of three nodes dead, `/metrics` goes on saying that all is whole](metrics_say_whole_with_most_nodes_dead.md) |  |
@@ -371,6 +373,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1128 are mended
 | [After a table was renamed and captured anew, its named scenarios gave the baseline](named_scenario_loses_its_renamed_table.md) | An optional field in a table's record, of up to 64 names. A rename that an earlier version made is not known, so scenarios from before it have to be written anew. A node of an earlier version forgets the names when it writes to the table. |
 | [A named scenario changed a dropped table that had lost its name before the scenario was made](named_scenario_passes_to_a_dropped_namesake.md) |  |
 | [A named scenario changed a table that had lost its name before the scenario was made](named_scenario_passes_to_a_former_namesake.md) | An optional field in every entry. A scenario that an earlier version made lacks it. A table stays ruled out if it gets the name back and loses it once more. A statement that is written in the question itself means every table that has had the name. |
+| [A named scenario that broke a foreign key got a figure](named_scenario_skips_its_foreign_key.md) | A named scenario that changes the parent of what is asked needs `SELECT` on that parent, as a typed one does. |
 | [Two named scenarios with the same question get one answer, for two captures](named_scenarios_share_a_question_across_captures.md) |  |
 | [A correlated subquery over groups, DISTINCT or a window failed on a row that matches no outer one](nested_source_fails_on_other_keys.md) | The second try reads the outer rows once more. Eleven of those 700 now answer where PostgreSQL fails, as we did: it computes the subquery for rows that the answer does not need, mostly to hash an `EXISTS`. |
 | [`COPY` with `NEW_FILES` loads a file twice if its folder also has a link to it](new_files_loads_a_linked_file_twice.md) |  |
@@ -721,6 +724,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1128 are mended
 | [A table can be read, altered or dropped without its name reaching the audit log](audit_line_does_not_name_the_table.md) |  |
 | [The audit line of a `BACKUP` lists no relations](backup_is_logged_without_relations.md) | The line is as long as the list of all names. |
 | [The error of a broken view gives its whole text to a user who has no privilege on it](broken_view_tells_anybody_its_text.md) |  |
+| [A `CHECK` told a grantee a column that `ALLOW` does not name](check_tells_a_grantee_a_hidden_column.md) | A grantee's `INSERT` under a unique key needs a `BY` that names the key, and her `UPDATE` under a `CHECK` a line for each of its columns. |
 | [A clone passes its maker's `capture_budget`](clone_passes_the_capture_budget.md) |  |
 | [Under `ALLOW (ALL)`, more forms of a hidden id let a grantee read one customer's fee](coarse_or_second_key_still_singles_out_a_customer.md) | A capture that is granted without its tables needs a line for each change. |
 | [A reader of a view got the values that it hides from the bounds of her own copy](copy_of_a_view_shows_a_value_that_it_hides.md) | One more pass over each number that is stored. `DESCRIBE CAPTURE` scans each column that it describes. |
@@ -738,6 +742,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1128 are mended
 | [A dropped user's failed captures are listed for a later user of her name](failed_capture_is_shown_to_a_namesake.md) |  |
 | [`ALLOW (SCENARIO name)` lifted a parameter's limit for a value that fails](failing_setting_lifts_a_parameters_limit.md) |  |
 | [A user without the table reads a chosen customer's total, if his id is a float, has a scale, or orders a window](float_key_or_window_order_singles_out_a_customer.md) | Under `ALL`, such a user can no longer set a fee that is carried along in a hidden `GROUP BY`, until the owner adds a line that names it. |
+| [A foreign key told a reader the keys in a table that she may not read](foreign_key_tells_a_hidden_tables_keys.md) | To suppose that a parent's rows go takes `SELECT` on its children, or a line of `ALLOW` that names their key. |
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |
 | [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
 | [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | Such a `DECLARE` writes lists. A cursor that reads only earlier files now needs a manifest too. |
@@ -1016,6 +1021,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1128 are mended
 | [dbt's snapshots and incremental models that a view reads fail once a source's `varchar` is widened](dbt_cannot_widen_a_varchar.md) |  |
 | [A dbt model with a unique index could not be built](dbt_model_with_a_unique_index_fails.md) | That of [the constraint](../constraints.md). |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
+| [Constraints made declared scenarios need the capture's dropped table](declared_scenario_needs_the_dropped_table.md) | A copy of those columns. Where they are long the capture borrows the table's files, which then outlast a `DROP TABLE`. `EXPLAIN CREATE CAPTURE` does not count the copy. |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | One more listing before an error. |
 | [A Delta table that was written from a frame with a pandas period cannot be read](delta_with_a_pandas_period_is_unreadable.md) |  |
@@ -1079,6 +1085,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1128 are mended
 | [A named scenario that read a view was accepted, and failed at every use](named_scenario_cannot_read_a_view.md) |  |
 | [After `ADD COLUMN`, a named scenario got `XX000` if a later statement read its capture](named_scenario_gets_an_internal_error_after_add_column.md) |  |
 | [The reference says that anyone can use a named scenario, but it takes a grant](named_scenario_is_not_for_anyone.md) |  |
+| [A new column in a linked table stopped scenarios](new_column_in_a_linked_table_stops_scenarios.md) | A statement that picks rows by a newer column, or computes in a type that has changed, still gets `WI001` if a foreign key depends on it. |
 | [A view of a sweep whose `COMPARE` selects the input cannot be read](new_view_of_a_sweep_over_a_compare_cannot_be_read.md) | Such a question goes by the columns of each use. |
 | [No capture could be made while `pg_temp` was first in the search path](no_capture_while_pg_temp_is_first.md) |  |
 | [An older capture that is in doubt cannot be read once its tables are dropped](older_capture_in_doubt_is_lost_with_its_tables.md) | An accepted capture may give a number in place of an error. |

@@ -17,7 +17,9 @@
 //! as they are, and the columns' ranges show that `rate * 0.9` is never negative (`at_hand`).
 
 mod at_hand;
+mod carry;
 mod change;
+mod declared;
 mod errors;
 mod search;
 mod writes;
@@ -29,13 +31,18 @@ use dataflow::Inputs;
 use exact::{Code, Error, Result};
 use futures::future::BoxFuture;
 use itertools::Itertools;
+use language::ReferenceOptions;
 use statement::Call;
-use tables::{Constrained, Constraint, Link, Rule};
+use tables::{Constrained, Constraint, Id, Link, Rule};
 
+pub use self::carry::carried;
 pub use self::change::{Change, Touch, rows_of, source_of};
+pub use self::declared::columns_compared;
 use self::errors::{Breach, Occasion};
 use self::search::Search;
-pub use self::writes::{check_all_rows, check_edit, check_insert, check_merged, check_written};
+pub use self::writes::{
+    check_all_rows, check_edit, check_insert, check_merged, check_restricted, check_written, is_restricted,
+};
 
 /// The tables around a change.
 pub trait Tables: Sync {
@@ -50,8 +57,22 @@ pub trait Tables: Sync {
     /// A pruned plan over such rows as it can be run, and what that reads.
     fn readable(&self, plan: Plan) -> BoxFuture<'_, Result<(Plan, Inputs)>>;
 
+    /// Fails unless the outcome may depend on these values. It is asked whatever the rows are, so a refusal tells nothing of them.
+    fn may_depend_on<'f>(&'f self, _: Dependence<'f>) -> BoxFuture<'f, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Whether an error may quote the table's values to the user.
     fn may_quote<'f>(&'f self, table: &'f Constrained) -> BoxFuture<'f, bool>;
+}
+
+/// Stored values that decide whether a change keeps a constraint.
+pub struct Dependence<'a> {
+    pub constraint: &'a Constraint,
+    pub table: &'a Constrained,
+    pub columns: &'a [Id],
+    /// Whether they are the keys among which the changed rows' parents are looked for.
+    pub are_parents: bool,
 }
 
 /// Fails with PostgreSQL's error if the change breaks a constraint.
@@ -87,7 +108,7 @@ enum Stage {
 async fn first_breach(tables: &dyn Tables, change: &Change<'_>, stage: Stage) -> Result<Option<Breach>> {
     let (table, search) = (change.table, Search(tables));
     if stage == Stage::End
-        && let Some(breach) = orphans_left(tables, change).await?
+        && let Some(breach) = orphans_left(tables, change, |_| true).await?
     {
         return Ok(Some(breach));
     }
@@ -100,6 +121,11 @@ async fn first_breach(tables: &dyn Tables, change: &Change<'_>, stage: Stage) ->
     for constraint in of_stage.sorted_by_key(checks_first) {
         let columns = table.positions(&constraint.columns);
         let breach = |finding| Breach { table: table.clone(), constraint: constraint.clone(), finding };
+        // Only a unique key compares an inserted row with the table's others.
+        if constraint.key_kind().is_some() || !matches!(change.touch, Touch::Inserts) {
+            let columns = &constraint.columns;
+            tables.may_depend_on(Dependence { constraint, table, columns, are_parents: false }).await?;
+        }
         let finding = match &constraint.rule {
             Rule::Check { condition, .. } => search.failing(table, &change.added, condition).await?,
             Rule::Key { are_nulls_distinct, .. } => {
@@ -115,6 +141,9 @@ async fn first_breach(tables: &dyn Tables, change: &Change<'_>, stage: Stage) ->
                     }
                 };
                 let Some(rows) = rows.filter(|_| parent.has_all(key)) else { continue };
+                tables
+                    .may_depend_on(Dependence { constraint, table: &parent, columns: key, are_parents: true })
+                    .await?;
                 search.without_parent((&change.added, &columns), (&parent, &rows, key), options.is_full).await?
             }
         };
@@ -125,21 +154,39 @@ async fn first_breach(tables: &dyn Tables, change: &Change<'_>, stage: Stage) ->
     Ok(None)
 }
 
-/// A foreign key that refers to a key which the change takes away.
-async fn orphans_left(tables: &dyn Tables, change: &Change<'_>) -> Result<Option<Breach>> {
-    let parent = change.table;
-    if !change.touch.removes_a_key(parent) {
-        return Ok(None);
-    }
+/// The tables that may have a foreign key to this one.
+async fn children_of(tables: &dyn Tables, parent: &Arc<Constrained>) -> Result<Vec<Arc<Constrained>>> {
     let mut children = vec![parent.clone()];
     for link in &parent.constraints.children {
         children.extend(tables.linked(link).await?);
     }
-    for child in &children {
+    Ok(children)
+}
+
+/// One of the `wanted` foreign keys that refers to a key which the change takes away.
+async fn orphans_left(
+    tables: &dyn Tables,
+    change: &Change<'_>,
+    wanted: impl Fn(&ReferenceOptions) -> bool,
+) -> Result<Option<Breach>> {
+    let parent = change.table;
+    if !change.touch.removes_a_key(parent) {
+        return Ok(None);
+    }
+    for child in &children_of(tables, parent).await? {
         for constraint in child.constraints.enforced() {
             let Rule::References { parent: link, key, options } = &constraint.rule else { continue };
-            if link.id != parent.id || !parent.has_all(key) || !change.touch.removes_from(parent, key) {
+            if link.id != parent.id
+                || !parent.has_all(key)
+                || !change.touch.removes_from(parent, key)
+                || !wanted(options)
+            {
                 continue;
+            }
+            let rows = if child.id == parent.id { Ok(Some(change.after.clone())) } else { tables.rows(child).await };
+            let Some(rows) = rows.transpose() else { continue };
+            for (table, columns) in [(child, &constraint.columns), (parent, key)] {
+                tables.may_depend_on(Dependence { constraint, table, columns, are_parents: false }).await?;
             }
             let (search, columns) = (Search(tables), child.positions(&constraint.columns));
             let (removed, left) = change.keys_removed(&parent.positions(key), options.restricts_update)?;
@@ -147,9 +194,7 @@ async fn orphans_left(tables: &dyn Tables, change: &Change<'_>) -> Result<Option
             if vanished.are_none() {
                 continue;
             }
-            let rows = if child.id == parent.id { Some(change.after.clone()) } else { tables.rows(child).await? };
-            let Some(rows) = rows else { continue };
-            if let Some(finding) = search.still_used(vanished, parent, (&rows, &columns)).await? {
+            if let Some(finding) = search.still_used(vanished, parent, (&rows?, &columns)).await? {
                 return Ok(Some(Breach { table: child.clone(), constraint: constraint.clone(), finding }));
             }
         }

@@ -8,7 +8,7 @@ use dataflow::{Input, Inputs};
 use exact::{Result, Value};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use language::Edit;
+use language::{Edit, ReferenceOptions};
 use parking_lot::Mutex;
 use statement::Call;
 use tables::{Constrained, Constraint, Constraints, Entry, Id, Link, Merged, Relation, Rule};
@@ -16,7 +16,7 @@ use tables::{Constrained, Constraint, Constraints, Entry, Id, Link, Merged, Rela
 use crate::change::{scan, values};
 use crate::errors::{Breach, Finding, Occasion};
 use crate::search::Search;
-use crate::{Change, Tables, Touch, check, check_on, rows_of, source_of};
+use crate::{Change, Tables, Touch, check, check_on, children_of, orphans_left, rows_of, source_of};
 
 /// Gives the rows that a transaction has inserted into the table of this name, and not yet written.
 pub type Waiting<'a> = &'a (dyn Fn(&str) -> Vec<Vec<Value>> + Sync);
@@ -130,7 +130,38 @@ pub async fn check_edit(call: &Call, before: &Entry, edit: &Edit) -> Result<()> 
     check(&stored, &Change { after, ..Change::of_edit(&table, &[], edit) }).boxed().await
 }
 
-/// Checks whatever a statement has made of this version, going by the files that it has changed.
+/// Whether a foreign key with `RESTRICT` refers to the table.
+pub async fn is_restricted(call: &Call, table: &Entry) -> Result<bool> {
+    if table.constraints().is_none() {
+        return Ok(false);
+    }
+    let children = children_of(&Stored::new(call), &table.constrained()).await?;
+    Ok(children.iter().flat_map(|child| child.constraints.enforced()).any(|constraint| {
+        matches!(&constraint.rule, Rule::References { parent, options, .. }
+            if parent.id == table.id && (options.restricts_update || options.restricts_delete))
+    }))
+}
+
+/// Checks `RESTRICT` for one of several edits that a statement has made of this version. A key that is in use may not leave its row,
+/// even if another row gets it, and the files do not show that.
+pub async fn check_restricted(call: &Call, before: &Entry, edit: &Edit) -> Result<()> {
+    if !concerns(&Touch::of(edit), before) {
+        return Ok(());
+    }
+    let stored = Stored::new(call);
+    let table = stored.add(before);
+    let after = stored.rows_in(&table, &latest(call, before).await?.relations[0]);
+    let restricts = |options: &ReferenceOptions| match edit {
+        Edit::Delete { .. } => options.restricts_delete,
+        _ => options.restricts_update,
+    };
+    match orphans_left(&stored, &Change { after, ..Change::of_edit(&table, &[], edit) }, restricts).boxed().await? {
+        Some(breach) => Err(breach.into_error(&stored, Occasion::Statement).await),
+        None => Ok(()),
+    }
+}
+
+/// Checks whatever a statement has made of this version, going by the files that it has changed. Its edits need [`check_restricted`] too.
 pub async fn check_written(call: &Call, before: &Entry, touch: Touch) -> Result<()> {
     if !concerns(&touch, before) {
         return Ok(());

@@ -6,6 +6,8 @@
 //!
 //! Where they are few, they are stored like terms. Otherwise that would be a second copy of the table, which costs far
 //! more than a selective query does. The capture then *borrows* the table's own files, which are immutable.
+//!
+//! A constraint may compare columns that no class reads. Those are in a further table, so that the first stays as short as it can be.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -151,8 +153,10 @@ fn all_columns(table: &Table) -> Vec<Holds> {
 impl<'a> VariablesDraft<'a> {
     /// Decides which variables to store, and has the others borrowed: `borrow` makes the table of terms with this
     /// number stand for the files of the table with this name, unless those are not ours to keep.
+    /// `compared` has, by table, the positions that the constraints of declared scenarios need.
     pub fn new(
         terms: &Draft<'a>,
+        compared: &BTreeMap<String, BTreeSet<usize>>,
         borrow: &mut impl FnMut(u32, &str) -> Option<Statistics>,
     ) -> Result<VariablesDraft<'a>> {
         let subject = terms.subject();
@@ -160,10 +164,18 @@ impl<'a> VariablesDraft<'a> {
         let mut variables = Variables { registry: Registry::new(tables), tables: vec![] };
         let mut borrowed = BTreeSet::new();
         let mut skipped = BTreeSet::new();
-        for table in declaration.tables.values().filter(|table| editing(declaration, &table.name).next().is_some()) {
+        let edited = declaration.tables.values().filter(|table| editing(declaration, &table.name).next().is_some());
+        let checked = compared.iter().map(|(name, positions)| (&declaration.tables[name], Some(positions)));
+        for (table, compared) in edited.map(|table| (table, None)).chain(checked) {
             let source = Source::Named(table.name.clone());
             let classes = || editing(declaration, &table.name);
-            let needed = classes().flat_map(|(index, class)| held_for(index, class)).collect();
+            let mut needed = BTreeSet::from_iter(classes().flat_map(|(index, class)| held_for(index, class)));
+            if let Some(positions) = compared {
+                if variables.locate(&table.name, &Vec::from_iter(positions.iter().copied())).is_some() {
+                    continue;
+                }
+                needed.extend(positions.iter().copied().map(Holds::Value));
+            }
             let id = variables.add(table, source.clone(), &all_columns(table), needed, declaration)?;
 
             let rows = tables.get(&source).map_or(0, |statistics| statistics.rows);
@@ -210,6 +222,9 @@ impl<'a> VariablesDraft<'a> {
         }
         let mut variables = self.variables;
         for (all, (name, has)) in (0..).zip(variables.tables.clone()) {
+            if variables.tables[..all as usize].iter().any(|(earlier, _)| *earlier == name) {
+                continue;
+            }
             // A pass over a whole table pays only for a class whose statements have to be tried every time.
             let classes = editing(declaration, &name)
                 .filter(|(_, class)| !class.is_combination && (!self.borrowed.contains(&all) || is_limited(class)));
@@ -299,8 +314,16 @@ impl Variables {
     /// Has a plan read a table's variables in the place of the table, wherever that gives the same rows. `source` is
     /// what it is to call them. Gives the number of that table of variables, if there is one.
     pub fn stand_in(&self, plan: &mut Plan, table: &Source, captured_name: &str, source: &Source) -> Option<u32> {
-        // The first has all that any class reads.
-        let id = self.tables.iter().position(|(name, _)| name == captured_name)?;
+        let mut read = vec![];
+        visit_scans(plan, false, &mut |scan, _| match scan {
+            Plan::Scan { source, columns } if source == table => {
+                read.extend(columns.iter().map(|it| Holds::Value(it.0)))
+            }
+            _ => {}
+        });
+        // The first has all that any class reads, and that for constraints has more.
+        let own = (0..self.tables.len()).filter(|id| self.tables[*id].0 == captured_name);
+        let id = own.min_by_key(|id| read.iter().any(|holds| !self.tables[*id].1.contains(holds)))?;
         let (definition, has) = (&self.registry.get(id as u32).definition, &self.tables[id].1);
         let is_folded = definition.contains(&is_aggregate);
         let is_counted =

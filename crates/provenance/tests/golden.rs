@@ -88,7 +88,7 @@ async fn run(script: &str) -> Result<String> {
     let mut printer = Printer { sources: sources.clone(), text: String::new() };
     let mut unseen = Printer { sources: sources.clone(), text: String::new() };
     let draft = subject.draft(&mut unseen).await?;
-    let variables = VariablesDraft::new(&draft, &mut |_, _| None)?;
+    let variables = VariablesDraft::new(&draft, &Default::default(), &mut |_, _| None)?;
     let stored = variables.queries()?.into_iter().map(|query| unseen.print(query)).collect();
     let variables = variables.complete(stored, &mut unseen).await?;
     let stored = draft.queries()?.into_iter().map(|query| printer.print(query)).collect();

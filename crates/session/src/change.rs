@@ -4,13 +4,13 @@
 
 use algebra::Plan;
 use capture::ask;
-use constraints::{Touch, check_edit, check_written};
+use constraints::{Touch, check_edit, check_restricted, check_written};
 use dataflow::Batches;
 use edits::Divisible;
 use exact::{Column, Expr, Result, Value};
 use fallback::Fallback;
 use futures::{StreamExt, TryStreamExt};
-use language::{BoundChange, BoundMerge, CreateTableAs, Edit, Effect, Recipient, Step, Table, WhatIf};
+use language::{BoundChange, BoundMerge, CreateTableAs, Edit, Effect, Recipient, Step, WhatIf};
 use load::Loader;
 use statement::{Call, Scope};
 use tables::{Entry, Kind};
@@ -31,8 +31,7 @@ pub(crate) async fn change(
     let tables = Tables { call, scope, what_if, being_changed: (!step.is_insert()).then_some(&step.target.text) };
     if step.is_merge() {
         let bound = call.bind(scope, |mut binder| binder.merge(step, &table.table))?;
-        let rows = Box::pin(merge(loader, &tables, &table.table, bound)).await?;
-        check_written(call, table, Touch::Anything).await?;
+        let rows = Box::pin(merge(loader, &tables, table, bound)).await?;
         return Ok(Outcome::Done(format!("MERGE {rows}")));
     }
     let bound = call.bind(scope, |mut binder| binder.change(step, &table.table))?;
@@ -45,7 +44,7 @@ pub(crate) async fn change(
         }
         BoundChange::Joined(joined) => match edits::inline(joined.clone(), &tables).await {
             Err(error) if Fallback::InLots.follows(&error) => {
-                let (_, rows) = tables.change_in_lots(loader, &table.table, Divisible::of_change(&joined)).await?;
+                let (_, rows) = tables.change_in_lots(loader, table, Divisible::of_change(&joined)).await?;
                 check_written(call, table, Touch::Anything).await?;
                 return Ok(changed(joined.effect == Effect::Delete, rows));
             }
@@ -65,24 +64,29 @@ fn changed(are_deleted: bool, rows: u64) -> Outcome {
 
 /// Each step writes to the version that the one before has left, and all read those that the statement began with. Gives the
 /// count of rows.
-async fn merge(loader: &Loader, tables: &Tables<'_>, table: &Table, merge: BoundMerge) -> Result<u64> {
-    let call = tables.call;
+async fn merge(loader: &Loader, tables: &Tables<'_>, before: &Entry, merge: BoundMerge) -> Result<u64> {
+    let (call, table, mut edits) = (tables.call, &before.table, vec![]);
     let (pairs, mut rows) = match edits::Matched::of(&merge, table, tables).await {
         Ok(matched) => {
             let mut rows = 0;
             for edit in &matched.edits {
                 rows += load::edit(call, loader, &*latest(call, &table.name).await?, edit).await?;
             }
+            edits = matched.edits;
             (matched.pairs, rows)
         }
         Err(error) if Fallback::InLots.follows(&error) => {
-            tables.change_in_lots(loader, table, Divisible::of_merge(&merge, table)?).await?
+            tables.change_in_lots(loader, before, Divisible::of_merge(&merge, table)?).await?
         }
         Err(error) => return Err(error),
     };
     edits::check_changed_once(pairs, rows)?;
     for inserted in merge.inserted {
         rows += tables.insert(loader, &*latest(call, &table.name).await?, inserted).await?;
+    }
+    check_written(call, before, Touch::Anything).await?;
+    for edit in &edits {
+        check_restricted(call, before, edit).await?;
     }
     Ok(rows)
 }
@@ -154,9 +158,9 @@ impl Tables<'_> {
         Box::pin(load::insert_in_shards(self.call, loader, table, &plan()?, self.scope.inputs())).await
     }
 
-    async fn change_in_lots(&self, loader: &Loader, table: &Table, change: Divisible<'_>) -> Result<(u64, u64)> {
+    async fn change_in_lots(&self, loader: &Loader, table: &Entry, change: Divisible<'_>) -> Result<(u64, u64)> {
         let rows = self.run(change.rows.clone()).await?;
-        Box::pin(change_in_lots(self.call, loader, &table.name, &change, rows)).await
+        Box::pin(change_in_lots(self.call, loader, table, &change, rows)).await
     }
 
     async fn run(&self, plan: Plan) -> Result<Batches> {

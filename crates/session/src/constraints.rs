@@ -206,11 +206,16 @@ async fn validate(call: &Call, table: &Entry, constraint: &Constraint, being_alt
             of.positions(ids).into_iter().map(|at| of.table.columns[at].ty).collect_vec()
         };
         let theirs = parent.map(|parent| types(&parent, key)).unwrap_or_default();
-        let mut pairs = types(&table.constrained(), &constraint.columns).into_iter().zip(theirs);
-        if let Some((own, theirs)) = pairs.find(|(own, theirs)| !can_refer(*own, *theirs)) {
+        for (own, theirs) in types(&table.constrained(), &constraint.columns).into_iter().zip(theirs) {
+            let (code, hint) = if !can_refer(own, theirs) {
+                (Code::TYPE_MISMATCH, "Its columns are of incompatible types")
+            } else if constraint.is_enforced && (own == Type::Timestamptz) != (theirs == Type::Timestamptz) {
+                (Code::UNSUPPORTED, "Whether its columns are equal would depend on each session's time zone")
+            } else {
+                continue;
+            };
             let message = format!("foreign key constraint \"{}\" cannot be implemented", constraint.name);
-            let hint = format!("Its columns are of incompatible types: {} and {}.", own.name(), theirs.name());
-            return Err(Error::new(Code::TYPE_MISMATCH, message).with_hint(hint));
+            return Err(Error::new(code, message).with_hint(format!("{hint}: {} and {}.", own.name(), theirs.name())));
         }
     }
     if constraint.is_enforced {

@@ -10,7 +10,7 @@ use exact::{Code, Error, Result, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
 use load::Loader;
 use statement::Call;
-use tables::{NewFiles, shard_of};
+use tables::{Entry, NewFiles, shard_of};
 use term_executor::Batch;
 
 /// A lot's lookups are to take one in this many parts of what is left of the memory for results.
@@ -22,11 +22,11 @@ const LOTS_MAX: usize = 1000;
 pub(crate) async fn change_in_lots(
     call: &Call,
     loader: &Loader,
-    table: &str,
+    before: &Entry,
     change: &Divisible<'_>,
     mut rows: Batches,
 ) -> Result<(u64, u64)> {
-    let transit = &call.dataflow.node.transit;
+    let (transit, table) = (&call.dataflow.node.transit, &before.table.name);
     // They are counted only once their source has let go of its own copy.
     let (mut batches, mut room_bytes) = (vec![], Some(transit.limit_bytes()));
     while let Some(left) = room_bytes
@@ -41,9 +41,12 @@ pub(crate) async fn change_in_lots(
     batches.into_iter().try_for_each(|batch| held.push(batch))?;
     let lots = (bytes * LOT_ONE_IN).div_ceil(room_bytes.max(1)).min(LOTS_MAX) as u32;
     let (mut pairs, mut changed, mut withheld, key_width) = (0, 0, NewFiles::default(), change.key_width);
-    for lot in 0..lots {
+    let rows_of = |lot| {
         let own = stream::iter(held.batches().to_vec()).map(move |batch| Ok(part(&batch, key_width, lot, lots)));
-        let matched = (change.edits_of)(ask::values(call, own.boxed()).await?);
+        ask::values(call, own.boxed())
+    };
+    for lot in 0..lots {
+        let matched = (change.edits_of)(rows_of(lot).await?);
         pairs += matched.pairs;
         for edit in matched.edits {
             changed += load::edit_withholding(call, loader, &*latest(call, table).await?, edit, &mut withheld).await?;
@@ -52,11 +55,19 @@ pub(crate) async fn change_in_lots(
     if !withheld.files.is_empty() {
         call.transaction.put(latest(call, table).await?.appended(&withheld), withheld.staged);
     }
+    // The table may be its own child, so this waits for the last lot.
+    if constraints::is_restricted(call, before).await? {
+        for lot in 0..lots {
+            for edit in (change.edits_of)(rows_of(lot).await?).edits {
+                constraints::check_restricted(call, before, &edit).await?;
+            }
+        }
+    }
     Ok((pairs, changed))
 }
 
 /// The version that the statement has made so far of a table that it changes.
-pub(crate) async fn latest(call: &Call, table: &str) -> Result<std::sync::Arc<tables::Entry>> {
+pub(crate) async fn latest(call: &Call, table: &str) -> Result<std::sync::Arc<Entry>> {
     Ok(call.transaction.find(table).await?.expect("it was there").entry)
 }
 

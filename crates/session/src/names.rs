@@ -162,10 +162,18 @@ impl<'a> Lookup<'a> {
         let may_be_idle = |step: &Step| step.is_optional() || (has_question && what_if.has(step));
         let read = steps().flat_map(|step| if may_be_idle(step) { step.relations() } else { step.names() });
         let read = BTreeSet::from_iter(read.map(|name| self.scope.name_now(&name).to_owned()));
-        // A foreign key may depend on the change.
+        // A foreign key may depend on the change. One to a parent may leave rows that are asked without it, and so is never passed over.
+        let mut parents = BTreeSet::new();
+        for entry in mentioned.iter().filter_map(|name| Some(&self.scope.stored.get(name)?.entry)) {
+            let captured = entry.origin().into_iter().flat_map(|origin| {
+                origin.tables.iter().filter_map(|own| Some(&origin.constraints.of_table(own.id)?.constraints))
+            });
+            parents.extend(captured.chain(entry.constraints()).flat_map(|it| it.parents()).map(|link| link.id));
+        }
         let is_linked = |table: &Entry| {
-            table.constraints().is_some_and(|it| it.links().next().is_some())
-                && self.resolver.user.may(language::Privilege::Select, table)
+            parents.contains(&table.id)
+                || (table.constraints().is_some_and(|it| it.links().next().is_some())
+                    && self.resolver.user.may(language::Privilege::Select, table))
         };
         self.scope.stored.retain(|name, tables::Found { entry, .. }| {
             entry.kind() != Kind::Table || mentioned.contains(name) || read.contains(name) || is_linked(entry)

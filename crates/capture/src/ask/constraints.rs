@@ -4,13 +4,16 @@
 //! rows of the same moment. Any other table is checked as it is today, and so is one that a subquery reads, since that sees it so.
 //!
 //! A violation tells of the rows that a statement picks. So the statements are only noted as they are taken in, and
-//! checked once the user is known to be allowed to ask them.
+//! checked once the user is known to be allowed to ask them. It also tells of the constraint's other columns (`secrets.rs`).
 
+mod secrets;
+
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use algebra::{Plan, Source};
-use constraints::{Tables, Touch, rows_of, source_of};
+use constraints::{Dependence, Tables, Touch, carried, rows_of, source_of};
 use dataflow::{Input, Inputs};
 use exact::{Code, Error, Result};
 use futures::FutureExt;
@@ -29,6 +32,8 @@ use super::naming::pinned;
 pub(super) struct Suspect {
     step: Arc<Step>,
     table: Version,
+    /// Of the columns of that version.
+    touch: Touch,
     /// How many changes to the capture's tables come before it, and how many to others.
     earlier: (usize, usize),
     /// The tables of the earlier statements that the database has not taken in.
@@ -54,24 +59,29 @@ impl<'a> Database<'a> {
     /// To be called before the change that the statement at this place makes is added. Those at the places `taken` have been.
     pub(super) fn note_for_constraints(&mut self, what_if: &WhatIf, place: usize, taken: &[usize], change: &Change) {
         let steps = what_if.steps();
+        let mut touch = Touch::of(&change.edit);
         let version = match self.captured_name(&change.table) {
             Some(name) => self.own_tables().find(|own| own.name == name).and_then(|own| self.as_captured(own.id)),
             None => self.tables.stored.get(self.scope.name_now(&change.table)).and_then(|today| {
                 let is_read = |name: String| self.scope.name_now(&name) == today.entry.table.name;
-                let is_as_good = |then: &Version| {
+                let then = self.as_captured(today.entry.id).filter(|_| {
                     self.own_table(today.entry.id).is_none()
-                        && then.constrained().has_columns_of(&today.entry.constrained())
                         && !steps.iter().flat_map(|step| step.relations()).any(is_read)
-                };
-                let then = self.as_captured(today.entry.id).filter(is_as_good);
+                });
+                let then = then.and_then(|then| {
+                    let (from, to) = (today.entry.constrained(), then.constrained());
+                    self.edits_to(&change.table).into_iter().try_for_each(|it| carried(it, &from, &to).map(drop))?;
+                    touch = Touch::of(&*carried(&change.edit, &from, &to)?);
+                    Some(then)
+                });
                 then.or_else(|| today.entry.constraints().map(|_| Version::Today(today.clone())))
             }),
         };
-        let Some(table) = version.filter(|it| Touch::of(&change.edit).concerns(&it.constrained())) else { return };
+        let Some(table) = version.filter(|it| touch.concerns(&it.constrained())) else { return };
         let passed_over = (0..place).filter(|at| taken.binary_search(at).is_err()).filter_map(|at| steps[at].table());
         let passed_over = passed_over.map(|table| table.text.clone()).collect();
         let earlier = (self.scenario.changes.len(), self.other_changes.len());
-        self.suspects.push(Suspect { step: steps[place].clone(), table, earlier, passed_over });
+        self.suspects.push(Suspect { step: steps[place].clone(), table, touch, earlier, passed_over });
     }
 
     pub fn may_break_constraints(&self) -> bool {
@@ -91,9 +101,10 @@ impl<'a> Database<'a> {
     async fn check_suspect(&self, suspect: &Suspect) -> Result<()> {
         let supposed = Supposed { database: self, suspect, versions: Mutex::default() };
         let (table, (own, others)) = (supposed.add(suspect.table.clone()), suspect.earlier);
-        let is_own = supposed.own_name(table.id).is_some();
-        let change = if is_own { &self.scenario.changes[own] } else { &self.other_changes[others] };
-        let change = constraints::Change::of_edit(&table, &supposed.earlier_edits(&table)?, &change.edit);
+        let edits = supposed.edits(&table, (own + 1, others + 1))?;
+        let edits = Vec::from_iter(edits.iter().map(Cow::as_ref));
+        let (edit, earlier) = edits.split_last().ok_or_else(|| Error::internal("a suspect has no edit"))?;
+        let change = constraints::Change::of_edit(&table, earlier, edit);
         constraints::check(&supposed, &change).await.map_err(|error| suspect.step.blame(error))
     }
 
@@ -117,9 +128,13 @@ fn captured_constraints(capture: &Found) -> &CapturedConstraints {
 /// Whether a capture has to check a statement, since it changes a table that a foreign key joins to one of its own.
 pub(super) fn is_linked_to(scope: &Scope, capture: &Found, step: &Step) -> bool {
     let linked = &captured_constraints(capture).linked;
-    !linked.is_empty()
-        && !step.is_optional()
-        && stored_table(scope, step).is_some_and(|id| linked.iter().any(|it| it.id == id))
+    !linked.is_empty() && stored_table(scope, step).is_some_and(|id| linked.iter().any(|it| it.id == id))
+}
+
+/// The same for the tables among these names.
+pub(super) fn is_linked_to_any(scope: &Scope, names: &BTreeSet<String>, step: &Step) -> bool {
+    let constraints = names.iter().filter_map(|name| scope.stored.get(name)?.entry.constraints());
+    constraints.flat_map(|it| it.links()).any(|link| stored_table(scope, step) == Some(link.id))
 }
 
 /// The table that a statement changes, if the scope has it.
@@ -173,20 +188,18 @@ impl<'a> Supposed<'a> {
         self.database.tables.stored.iter().find(|(_, found)| found.entry.id == id)
     }
 
-    fn earlier_edits(&self, table: &Constrained) -> Result<Vec<&'a Edit>> {
-        let (own, others) = self.suspect.earlier;
+    /// Those of the table among so many of the changes to the capture's tables, or to others.
+    fn edits(&self, table: &Constrained, (own, others): (usize, usize)) -> Result<Vec<Cow<'a, Edit>>> {
         let to = |name: &str, changes: &'a [Change]| {
             Vec::from_iter(changes.iter().filter(|it| it.table == name).map(|it| &it.edit))
         };
         if let Some(name) = self.own_name(table.id) {
-            return Ok(to(name, &self.database.scenario.changes[..own]));
+            return Ok(to(name, &self.database.scenario.changes[..own]).into_iter().map(Cow::Borrowed).collect());
         }
         let Some((name, today)) = self.in_scope(table.id) else { return Ok(vec![]) };
-        let edits = to(name, &self.database.other_changes[..others]);
-        if edits.is_empty() || today.entry.constrained().has_columns_of(table) {
-            return Ok(edits);
-        }
-        Err(self.lost(table, "has other columns than today's"))
+        let (edits, today) = (to(name, &self.database.other_changes[..others]), today.entry.constrained());
+        let edits = edits.into_iter().map(|edit| carried(edit, &today, table)).collect::<Option<_>>();
+        edits.ok_or_else(|| self.lost(table, "lacks a column that the scenario needs, or has it in another type"))
     }
 
     fn lost(&self, table: &Constrained, how: &str) -> Error {
@@ -263,7 +276,8 @@ impl Tables for Supposed<'_> {
                     return Err(Error::new(Code::NOT_PERMITTED, message).with_hint(hint));
                 }
             }
-            Ok(Some(rows_of(linked, &self.earlier_edits(linked)?)))
+            let edits = self.edits(linked, self.suspect.earlier)?;
+            Ok(Some(rows_of(linked, &Vec::from_iter(edits.iter().map(Cow::as_ref)))))
         })
     }
 
@@ -288,6 +302,10 @@ impl Tables for Supposed<'_> {
             }
             Ok((plan, inputs))
         })
+    }
+
+    fn may_depend_on<'f>(&'f self, on: Dependence<'f>) -> BoxFuture<'f, Result<()>> {
+        Box::pin(self.check_may_learn(on))
     }
 
     fn may_quote<'f>(&'f self, table: &'f Constrained) -> BoxFuture<'f, bool> {

@@ -14,7 +14,7 @@ use statement::{Call, Scope};
 use tables::{Found, Reference};
 
 use super::attempts;
-use super::constraints::is_linked_to;
+use super::constraints::{is_linked_to, is_linked_to_any};
 use super::database::{Database, Subqueries, needed_statements};
 use super::naming::{check_nothing_is_missed, is_for};
 use crate::stored::Capture;
@@ -202,7 +202,8 @@ fn statements_for_tables(
 ) -> BTreeSet<usize> {
     let has_question = names.iter().any(|name| Answer::is_question(name));
     needed_statements(scope, what_if, |index, step| {
-        let no_capture_uses_it = !has_question && !step.is_optional() && !for_captures.contains(&index);
+        let has_to_run = !step.is_optional() || is_linked_to_any(scope, names, step);
+        let no_capture_uses_it = !has_question && has_to_run && !for_captures.contains(&index);
         step.table().is_some_and(|table| names.contains(scope.name_now(&table.text)) || no_capture_uses_it)
     })
 }

@@ -88,7 +88,8 @@ pub(super) async fn build(
     let mut query = Pending::new(subject, &builder).await.map_err(blame(false))?;
     refuse_if_hopeless(&query.draft, budget_bytes).map_err(blame(false))?;
     let mut variables_sink = builder.begin_artefact();
-    let variables = VariablesDraft::new(&query.draft, &mut |id, table| variables_sink.borrow(id, table))?;
+    let compared = constraints::columns_compared(scope, &definition.declaration);
+    let variables = VariablesDraft::new(&query.draft, &compared, &mut |id, table| variables_sink.borrow(id, table))?;
     let relaxed = Relaxed::both(definition, subject)?;
     let mut why_not = [None, None];
     for (relaxed, pending) in relaxed.iter().zip(&mut why_not) {

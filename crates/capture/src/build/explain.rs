@@ -29,7 +29,9 @@ pub(super) async fn sizes(call: &Call, definition: &Definition, inputs: &Inputs)
     for (line, alone) in draft.by_class()? {
         sizes.push((line.text(query.declaration), sample::size(call, inputs, alone).await?));
     }
-    let variables = VariablesDraft::new(&draft, &mut |_, table| tables.get(&Source::Named(table.into())).cloned())?;
+    let variables = VariablesDraft::new(&draft, &Default::default(), &mut |_, table| {
+        tables.get(&Source::Named(table.into())).cloned()
+    })?;
     let mut together = sample::size(call, inputs, draft).await?;
     together.bytes = together.bytes.saturating_add(variables.expected_bytes());
     sizes.push(("all together".into(), together));

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use exact::{Code, Error, Expr, Function, Result};
 use itertools::Itertools;
-use language::{Action, Change, CreateCapture, Declaration, Edit, Named, quote, quote_relation};
+use language::{Action, Change, CreateCapture, Declaration, Domain, Edit, Named, quote, quote_relation};
 use statement::Call;
 use tables::Entry;
 
@@ -82,6 +82,17 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
 
 fn definition_of(entry: &Entry) -> Result<CreateCapture> {
     CreateCapture::parse(&entry.origin().expect("it is a capture").over_tables)
+}
+
+/// Whether a line without limits names the setting of the table's column at this position, or else an insertion.
+pub(crate) fn names_change(entry: &Entry, declaration: &Declaration, table: &str, set: Option<usize>) -> Result<bool> {
+    let mut classes = declaration.classes.iter().filter(|class| class.table == table && class.scope.is_none());
+    let is_allowed = classes.any(|class| match (&class.action, set) {
+        (Action::Update(own), Some(position)) => own.contains(&(position, Domain::Any)),
+        (action, _) => *action == Action::Insert && set.is_none(),
+    });
+    let named = set.map_or(Named::Insertion, |at| Named::Column(&declaration.tables[table].columns[at].name));
+    Ok(is_allowed && !definition_of(entry)?.allows_only_wholesale(table, named))
 }
 
 /// The first of the table's columns at these positions that no `BY` names.
