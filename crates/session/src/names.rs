@@ -164,11 +164,12 @@ impl<'a> Lookup<'a> {
         let read = BTreeSet::from_iter(read.map(|name| self.scope.name_now(&name).to_owned()));
         // A foreign key may depend on the change. One to a parent may leave rows that are asked without it, and so is never passed over.
         let mut parents = BTreeSet::new();
-        for entry in mentioned.iter().filter_map(|name| Some(&self.scope.stored.get(name)?.entry)) {
+        for (name, tables::Found { entry, .. }) in &self.scope.stored {
             let captured = entry.origin().into_iter().flat_map(|origin| {
                 origin.tables.iter().filter_map(|own| Some(&origin.constraints.of_table(own.id)?.constraints))
             });
-            parents.extend(captured.chain(entry.constraints()).flat_map(|it| it.parents()).map(|link| link.id));
+            let own = entry.constraints().filter(|_| mentioned.contains(name));
+            parents.extend(captured.chain(own).flat_map(|it| it.parents()).map(|link| link.id));
         }
         let is_linked = |table: &Entry| {
             parents.contains(&table.id)
