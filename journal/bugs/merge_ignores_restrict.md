@@ -10,6 +10,6 @@ Found by: a tester (a model)
 
 **Fix.** Each edit of such a statement is also checked for `RESTRICT`, against the children as the statement leaves them. That goes for a change in lots too. There the check comes before a `MERGE`'s insertions, so a row that it inserts into a table which is its own child is held only to `NO ACTION`.
 
-**Test.** `golden/constraints_at_their_edges.slt`. No test has `RESTRICT` in lots.
+**Test.** `golden/constraints_at_their_edges.slt`. `constraints::restrict_holds_in_a_change_that_is_made_in_lots`.
 
 **Cost.** Under `RESTRICT`, a query for each edit, and a second pass over the lots.

@@ -225,3 +225,18 @@ fn everyday_statements_need_few_queries() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn restrict_holds_in_a_change_that_is_made_in_lots() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.set_flag(0, "--memory-mib", "400");
+    service.restart(0)?;
+    let client = &mut service.connect(0)?;
+    client.execute(
+        "CREATE TABLE p (k int PRIMARY KEY); CREATE TABLE c (k int REFERENCES p ON UPDATE RESTRICT);
+        CREATE TABLE s AS SELECT generate_series(1, 500000) AS x; INSERT INTO p TABLE s; INSERT INTO c VALUES (2)",
+    )?;
+    assert_eq!(code(client, "UPDATE p SET k = 500001 - x FROM s WHERE k = x"), "23503");
+    assert_eq!(code(client, "UPDATE p SET k = CASE x WHEN 2 THEN 2 ELSE -x END FROM s WHERE k = x"), "ok");
+    Ok(())
+}
