@@ -1,6 +1,6 @@
 # Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's
 
-State: open
+State: mended
 Class: wrong
 Found by: the fuzzer
 
@@ -9,13 +9,15 @@ The value is the same, and the README says that either may be kept. But with no 
 
 **Cause.** Groups are folded shard by shard, in no order (`group_by_value` in `language/src/build/mod.rs`).
 
-**Fix.** One was built, and taken back. Over sorted rows, a key was replaced by its `first_value` in the group, and the argument of `min` or `max` by the `last_value` among its equals. The seed then agreed.
+**Before 0.6.** One was built, and taken back. Over sorted rows, a key was replaced by its `first_value` in the group, and the argument of `min` or `max` by the `last_value` among its equals. The seed then agreed.
 But a window has to hold a whole partition. On a node of 1 GiB, `max(x)` and `GROUP BY x` over a sorted view of 6,000,000 rows, nine tenths of them 0, got `53200`, where they had taken 2 s.
 Over a sorted capture of 2,000,000 rows they took 1.6 s in place of 0.3. To lose such answers is worse than another number of zeros. A fold that carries the sort's keys would need no window,
 but is new to both executors and to the format, and was not built. A cast to `numeric(p, s)` gives all values the same digits.
 
 **Reopened.** [The promise was narrowed](../where-we-stop-following-postgresql.md) to allow it in 0.4. That mended nothing, and has been taken back.
 
-**Test.** `bugs/open/wrong/equal_numbers_ignore_a_sorted_subquerys_order.py`.
+**Fix.** Over ordered rows, each value is folded as a text that has its row's place in it (`language/src/build/synonyms.rs`). That needs no window and no new fold. [More](../equal-values.md).
 
-**Cost.** None.
+**Test.** `golden/equal_values.slt`.
+
+**Cost.** Such a fold works a row at a time. A capture keeps a term for each value under a `min` or `max` that a class changes.

@@ -1,6 +1,6 @@
 # A one-time test over no rows raises no error in some subqueries of `FROM`
 
-State: open
+State: mended
 Class: wrong
 Found by: not recorded
 
@@ -10,7 +10,7 @@ It still does if that subquery is grouped, sorted or limited, is the padded side
 **Cause.** A test is made without regard to the rows only where its query is sure to be run (`branches` and `one_time_tests` in `algebra/src/gate.rs`). From reading, a capture whose tables are gone also gates all its subqueries
 by their outer rows if it has more than one that can fail (`provenance/src/gates.rs`).
 
-**Fix.** In part. Each branch of a set operation has its own one-time tests, also in `EXCEPT` and `INTERSECT`, and under a limit if the rows are sorted or grouped first. So has a side of a join that PostgreSQL pulls up, if no other side has any
+**Before 0.6.** In part. Each branch of a set operation has its own one-time tests, also in `EXCEPT` and `INTERSECT`, and under a limit if the rows are sorted or grouped first. So has a side of a join that PostgreSQL pulls up, if no other side has any
 and no constants can contradict each other (`algebra/src/one_time.rs`).
 
 Of 6,000 random statements, nested and with failing one-time tests, version 0.2.2 missed the error in 766 that fail in each of eleven plans of PostgreSQL's (by `enable_*`). Now 708 do. Two newly fail where PostgreSQL's usual plan answers. One of them fails in other plans.
@@ -21,6 +21,8 @@ What is left depends on which side of a join PostgreSQL begins, and on whether t
 
 **Reopened.** [The promise was narrowed](../where-we-stop-following-postgresql.md) to allow it in 0.4, and the partial fix above was deleted, so its forms miss their errors again. That mended nothing, and the promise is as before.
 
-**Test.** `bugs/open/wrong/inner_one_time_test_raises_no_error.py`.
+**Fix.** In the second try, a [side check](../side-checks.md) makes each test that PostgreSQL is sure to come to, after those that it makes first. [What is left](correlated_materialized_query_skips_an_error.md) has a page of its own.
 
-**Cost.** None.
+**Test.** `golden/side_checks.slt`, `golden/subquery_tested_before_any_row.slt`.
+
+**Cost.** None until a statement has failed once.

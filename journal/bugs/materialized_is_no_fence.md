@@ -1,6 +1,6 @@
 # A condition outside a `MATERIALIZED` query can hide an error inside it
 
-State: open
+State: mended
 Class: wrong
 Found by: the readers of version 0.2, and again a tester (a model), in earlier checks
 
@@ -9,13 +9,15 @@ What is back is a missing one. `WITH shares AS MATERIALIZED (SELECT id, n / d AS
 
 **Cause.** The query is copied in at each use. The code that raised errors in values which no row needs [was deleted in 0.4](../where-we-stop-following-postgresql.md).
 
-**Fix.** In part: `build/fence.rs` puts `OFFSET 0` around a use that a failing condition could otherwise enter.
+**Before 0.6.** In part: `build/fence.rs` puts `OFFSET 0` around a use that a failing condition could otherwise enter.
 
 A fence for the query's own errors was built for 0.5, and taken back. It stood only where PostgreSQL is sure to read the whole: the rows are just filtered, sorted and grouped,
 by comparisons with constants of which at most one is `=`. The query above then failed as it should. But any arithmetic can fail, so a tester (a model) found sound queries that it broke:
 one row of a join or a grouping of 200,000 long rows got `53200` on a node of 256 MiB. Written by hand in a capture, the same fence took a sum of `seconds * rate`
 over 100,000 calls from 21 terms to 100,011. To lose those answers is worse than to miss an error in a row that nobody asks for.
 
-**Test.** `bugs/open/wrong/materialized_is_no_fence.py`. For what is mended, `dialect/subqueries.sql`.
+**Fix.** A [side check](../side-checks.md) computes what can fail in the query, for all its rows, and leaves the answer its plan. [What is left](correlated_materialized_query_skips_an_error.md) has a page of its own.
 
-**Cost.** No condition is pushed through a fence, and a capture folds no terms through one.
+**Test.** `golden/side_checks.slt`, `golden/unread_columns_of_a_materialised_query.slt`.
+
+**Cost.** What can fail is computed once more, unless the answer computes all of it.

@@ -1,6 +1,6 @@
 # A column of a materialised `WITH` query that nobody reads may raise no error
 
-State: open
+State: mended
 Class: wrong
 Found by: a reader of the documents
 
@@ -9,7 +9,7 @@ It still does so if `w` is read only by a subquery, under a limit without `ORDER
 
 **Cause.** The query is copied in at each use. The fence of `materialized_is_no_fence` keeps conditions out of it, but unused columns are still pruned.
 
-**Fix.** In part (`language/src/build/unread.rs`). Where PostgreSQL is sure to read the query to its end, the unused columns that can fail are computed behind a fence: also in a branch of a set operation, in a full join, in another such query, and under a limit
+**Before 0.6.** In part (`language/src/build/unread.rs`). Where PostgreSQL is sure to read the query to its end, the unused columns that can fail are computed behind a fence: also in a branch of a set operation, in a full join, in another such query, and under a limit
 that has to sort first. The table executor skips no file below them, as it did for `WHERE k = 99`. A join reads the query to its end if it has a row, so there they are computed by a subquery that the join's rows ask for.
 
 Of 6,000 random statements over such a query, version 0.2.2 missed the error in 1,844 that fail in each of eleven plans of PostgreSQL's (by `enable_*`). Now 1,183 do, five of them new: see `contradiction_with_denials_fails_on_an_unread_column`.
@@ -23,6 +23,8 @@ from which the plan no longer tells it apart. That was not mended.
 
 **Reopened.** [The promise was narrowed](../where-we-stop-following-postgresql.md) to allow it in 0.4, and the partial fix above was deleted, so its forms miss their errors again. That mended nothing, and the promise is as before.
 
-**Test.** `bugs/open/wrong/materialized_query_skips_an_unused_column.py`.
+**Fix.** A [side check](../side-checks.md) computes such columns, and the aggregates of an `IN` or `EXISTS`. [What is left](correlated_materialized_query_skips_an_error.md) has a page of its own.
 
-**Cost.** None.
+**Test.** `golden/side_checks.slt`, `golden/unread_columns_of_a_materialised_query.slt`.
+
+**Cost.** A capture keeps terms for a check that its classes reach.

@@ -8,8 +8,6 @@ Found by: a developer
 
 | Request | Here | Cause |
 |---|---|---|
-| `CASE WHEN current_date > '2020-01-01' THEN 1 ELSE 1/0 END` | Answered, where PostgreSQL gives `22012`. | The clock is bound as a literal, so the branch that is not taken is folded away. PostgreSQL folds its constants first. |
-| `1 / (current_date - current_date)` in an `IN` that has a subquery for its value or a member, or in an aggregate that nothing reads | Answered, where PostgreSQL gives `22012`. | Since [it fails only for a row](current_date_fails_without_rows.md), it is dropped where its value is not needed. That fix stays: without it, sound statements fail. |
 | `EXISTS (SELECT EXISTS (SELECT sum(1 / 0) …))` | `22012`, where PostgreSQL answers. | The outer select list is searched for [such a constant](unused_with_fails_in_exists.md) though it has no aggregate of its own. |
 | `SELECT n FROM (SELECT n, (SELECT 1 / 0) FROM v) q` | `22012`, where PostgreSQL answers. | An unread column's [constant is dropped](unneeded_aggregate_fails_on_a_constant.md) only if it is the column's own, and not its subquery's. |
 | `SELECT 'a'::varchar COLLATE "C"` | The column is `?column?`, and `varchar` in PostgreSQL. Seed 103158 of `descriptions.rs` meets it. | `COLLATE` hides a cast's name. Stored views would need a migration. |
@@ -20,7 +18,7 @@ Found by: a developer
 
 The fuzzer met the long default too, as `22003` at seed 11410025. At 11400816, which is not in the script, a cast fails beside a condition that is never true.
 
-**What was tried.** No fix was built. The first would need the clock held in every statement, which changes the plans that captures have stored.
-To follow PostgreSQL in the first two and the last would fail statements that version 0.4 answers. The long default would need another stored form.
+**What was tried.** No fix was built for these. Two that the clock caused [are mended](../side-checks.md#the-clock).
+To follow PostgreSQL in the last would fail statements that version 0.4 answers. The long default would need another stored form.
 
 **Test.** `bugs/open/refused/small_differences_from_postgresql.py`.

@@ -8,8 +8,6 @@ from lab import Cluster, failed, must, postgres, run, verdict
 
 TABLES = "CREATE TABLE t (price numeric(6,2), note text DEFAULT 'long'); CREATE VIEW v AS SELECT 1 AS n"
 STATEMENTS = [
-    "SELECT CASE WHEN current_date > '2020-01-01' THEN 1 ELSE 1/0 END FROM t",
-    "SELECT EXISTS (SELECT avg(1 / (current_date - current_date)) FROM v)",
     "SELECT EXISTS (SELECT EXISTS (SELECT sum(1 / 0) FROM v))",
     "SELECT n FROM (SELECT n, (SELECT 1 / 0) FROM v) q",
     r"SELECT E'\xc3\xa9'",

@@ -11,12 +11,13 @@
 //!
 //! It also puts up the fences that the binder has [put off](Plan::with_fence_put_off).
 //!
-//! A subquery counts as asked for only if a row reaches it, even where PostgreSQL runs it [before any row](crate::one_time).
+//! A subquery counts as asked for only if a row reaches it. Where PostgreSQL runs it all the same, a [side check](crate::side_checks) does.
 
 use exact::{Aggregate, Expr, Function, Result, Type, Value};
 
 use crate::one_time::{at_least_the_rows, subqueries_of_tests, test_first};
 use crate::optimize::test_ahead;
+use crate::side_checks::{Checks, asks_for_a_second_try, is_top_of_a_check, joins_a_check};
 use crate::sieve::{identical, sift};
 use crate::{Fresh, JoinKind, Plan, prune};
 
@@ -24,16 +25,34 @@ use crate::{Fresh, JoinKind, Plan, prune};
 const GATE_OPERATORS_MAX: usize = 400;
 /// What can fail in a gate or a sieve is gated in its turn by each subquery around it, so their numbers multiply. A subquery
 /// that would grow by more operators than this is left as it is.
-const GROWTH_OPERATORS_MAX: usize = 4_000;
+pub(crate) const GROWTH_OPERATORS_MAX: usize = 4_000;
 
 /// The value of the idle column that marks the place of a fence. No text of a user's has a NUL.
 const FENCE: &str = "\0fence";
 
-pub(crate) fn is_place_of_a_fence(node: &Plan) -> bool {
+fn is_place_of_a_fence(node: &Plan) -> bool {
     matches!(node, Plan::Extend { value: Expr::Literal(Value::Text(text), _), .. } if &**text == FENCE)
 }
 
-fn operators(plan: &Plan) -> usize {
+/// Whether its idle column tells a second try what to do there.
+pub(crate) fn is_marked(node: &Plan) -> bool {
+    is_place_of_a_fence(node) || is_top_of_a_check(node)
+}
+
+/// Whether the operator joins a gate.
+pub(crate) fn is_gate(node: &Plan) -> bool {
+    matches!(node, Plan::Join { kind: JoinKind::Anti, right, on, .. }
+        if on.is_empty() && right.columns().is_empty() && gives_groups(right))
+}
+
+/// A plan that has a row if this one has none.
+pub(crate) fn if_empty(rows: Plan, fresh: &mut Fresh) -> Result<Plan> {
+    let count = fresh.column(Type::Int8);
+    let is_none = Expr::call(Function::Equal, vec![count.into(), Expr::integer(0)])?;
+    Ok(prune(rows.aggregate(vec![], vec![(count, Aggregate::count_rows())]).filter(vec![is_none]).keep(vec![])))
+}
+
+pub(crate) fn operators(plan: &Plan) -> usize {
     let mut operators = 0;
     plan.walk(&mut |_| operators += 1);
     operators
@@ -79,9 +98,11 @@ pub(crate) fn may_be_tested_once(node: &Plan) -> bool {
 
 impl Plan {
     /// Whether, as it was bound, it has a subquery that can fail on its own rows, and that may not be asked for. Or one
-    /// that may fail for want of a fence.
+    /// that may fail for want of a fence, or a side check that may not be due.
     pub fn has_failing_subquery(&self) -> bool {
-        self.contains(&|node| node.failing_subquery().is_some() || is_place_of_a_fence(node))
+        self.contains(&|node| {
+            node.failing_subquery().is_some() || is_place_of_a_fence(node) || asks_for_a_second_try(node)
+        })
     }
 
     /// The same rows behind `OFFSET 0`, which no condition moves through.
@@ -104,6 +125,14 @@ impl Plan {
 
     /// The same rows, with a gate in each such subquery.
     pub fn gated(mut self) -> Result<Plan> {
+        let checks = Checks::out_of(&mut self).gated()?;
+        let mut plan = self.with_gates()?;
+        let mut fresh = Fresh::after([&plan]);
+        checks.put_beside(&mut plan, &mut fresh);
+        Ok(plan)
+    }
+
+    fn with_gates(mut self) -> Result<Plan> {
         let mut fresh = Fresh::after([&self]);
         self = self.rewrite(&mut |node| Ok(if is_place_of_a_fence(&node) { node.fenced() } else { node }))?;
         let can_fail = |node: &Plan| node.failing_subquery().is_some();
@@ -116,15 +145,12 @@ impl Plan {
             }
             let fails_in_join = node.failing_subquery();
             if let (Some(fails_in_join), Plan::Join { left, right, on, .. }) = (fails_in_join, &mut node) {
-                let rows = fresh.column(Type::Int8);
                 let asking = if tests.contains(&right.columns()) {
                     at_least_the_rows(prune(left.clone().keep(vec![])))
                 } else {
                     *left.clone()
                 };
-                let counted = asking.aggregate(vec![], vec![(rows, Aggregate::count_rows())]);
-                let is_none = Expr::call(Function::Equal, vec![rows.into(), Expr::integer(0)])?;
-                let if_unasked = prune(counted.filter(vec![is_none]).keep(vec![]));
+                let if_unasked = if_empty(asking, &mut fresh)?;
                 if if_unasked.may_be_a_gate() {
                     let mut gated = right.clone();
                     gated.walk_mut(&mut guard_failing_conditions);
@@ -142,12 +168,8 @@ impl Plan {
     /// The plan without its gates, which decide only whether it fails.
     pub fn without_gates(mut self) -> Plan {
         self.walk_mut(&mut |node| {
-            while let Plan::Join { kind: JoinKind::Anti, left, right, on } = node
-                && on.is_empty()
-                && right.columns().is_empty()
-                && gives_groups(right)
-            {
-                *node = left.take();
+            while is_gate(node) {
+                *node = node.inputs_mut().remove(0).take();
             }
         });
         self
@@ -160,7 +182,7 @@ impl Plan {
         if *kind == JoinKind::Inner && on.is_empty() && is_domain(right) && left.can_fail() {
             return None;
         }
-        if !is_subquery(*kind, right) && !is_lateral(*kind, right, on) {
+        if joins_a_check(self) || (!is_subquery(*kind, right) && !is_lateral(*kind, right, on)) {
             return None;
         }
         let own = right.columns();

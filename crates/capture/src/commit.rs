@@ -22,7 +22,7 @@ use language::{PUBLIC, Privilege};
 use statement::{Call, Role, User};
 use tables::{
     Annotations, Body, CONFLICT, Entry, Found, Grounds, Kind, Origin, PinnedTable, Publication, Publishing, RoleRef,
-    Transaction, Turn, Upkeep, ViewsRead, from_cluster, to_cluster,
+    Transaction, Turn, Upkeep, from_cluster, to_cluster,
 };
 
 use crate::build::Occasion;
@@ -33,8 +33,8 @@ pub(crate) enum Intent {
     /// To give it content that owes nothing to what it has. `annotations` are for an entry that starts afresh.
     /// It was prepared to take the place of the `old` entry.
     Create { or_replace: bool, annotations: Annotations, from: Making, old: Option<Arc<Entry>> },
-    /// To make the `old` capture again, from the tables of today. `views` are those that its names now mean, if it goes by them or has just those.
-    Refresh { old: Arc<Entry>, occasion: Occasion, views: Option<ViewsRead> },
+    /// To make the `old` capture again, from the tables of today.
+    Refresh { old: Arc<Entry>, occasion: Occasion },
     /// To give the `old` capture more classes, or the `old` scenario's names their meanings of today.
     Revise { old: Arc<Entry> },
 }
@@ -42,13 +42,8 @@ pub(crate) enum Intent {
 /// What new content is made of.
 #[derive(Clone)]
 pub(crate) enum Making {
-    /// A query over these views.
-    Query {
-        views: ViewsRead,
-    },
-    Clone {
-        source: Arc<Entry>,
-    },
+    Query,
+    Clone { source: Arc<Entry> },
     Statements,
 }
 
@@ -88,22 +83,12 @@ impl Intent {
         let theirs = current.and_then(Entry::origin);
         let upkeep = theirs.map_or(&Upkeep::ByHand, |theirs| &theirs.upkeep);
         ours.upkeep = match self {
-            Intent::Create { from: Making::Query { views }, .. } => upkeep.after_making(Some(views)),
+            Intent::Create { from: Making::Query, .. } | Intent::Refresh { .. } => upkeep.after_making(),
             Intent::Create { .. } => Upkeep::Clone,
-            Intent::Refresh { views, .. } => upkeep.after_making(views.as_ref()),
             Intent::Revise { .. } => upkeep.clone(),
         };
-        match self {
-            Intent::Create { from: Making::Query { views }, .. } | Intent::Refresh { views: Some(views), .. } => {
-                ours.views = views[..].into()
-            }
-            Intent::Refresh { .. } | Intent::Revise { .. } => {
-                ours.views = theirs.map(|it| it.views.clone()).unwrap_or_default()
-            }
-            Intent::Create { .. } => {}
-        }
         // Stored scenarios go along with the capture that is in fact replaced.
-        if let Intent::Create { from: Making::Query { .. }, old, .. } = self
+        if let Intent::Create { from: Making::Query, old, .. } = self
             && !old.as_deref().zip(current).is_some_and(|(old, current)| current.has_content_of(old))
         {
             ours.superseded = match theirs {

@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use algebra::{Plan, Source};
 use dataflow::{Batches, Executor, Input, Inputs};
 use exact::{Code, Error, Result, Type, Value};
-use language::{Binder, CreateCapture, Declaration, Declared, Definition, Edit, Field, Name, Parameter, Scenario};
+use language::{
+    Binder, CreateCapture, Declaration, Declared, Definition, Edit, Field, Name, Parameter, Relations, Scenario,
+};
 use provenance::{Admission, Polynomials, Variables};
 use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
-use tables::{Body, Entry, Found, Kind};
+use tables::{Body, Entry, Found, Kind, Origin};
 use whynot::Relaxations;
 
 use crate::build::Basis;
@@ -32,6 +34,12 @@ pub struct Capture {
     pub doubts: Doubts,
     /// Absent if it was migrated.
     pub basis: Option<Basis>,
+}
+
+/// A binder over these tables, for which all else is as it was for the capture of this origin.
+pub fn binder_of<'a>(origin: &'a Origin, tables: &'a dyn Relations) -> Binder<'a> {
+    let at = origin.captured_at.digits().expect("it is a timestamp") as i64;
+    Binder::new(tables, &origin.arguments).at_time(at).with_dates(origin.dates)
 }
 
 /// Something that reads tables of terms, which are among a capture's relations.
@@ -129,9 +137,7 @@ impl Capture {
 
     /// A binder for the tables as they were captured, and for that time.
     pub(crate) fn binder<'a>(&'a self, entry: &'a Entry) -> Binder<'a> {
-        let origin = entry.origin().expect("it is a capture");
-        let at = origin.captured_at.digits().expect("it is a timestamp") as i64;
-        Binder::new(&self.declaration.tables, &origin.arguments).at_time(at).with_dates(origin.dates)
+        binder_of(entry.origin().expect("it is a capture"), &self.declaration.tables)
     }
 
     /// Its definition, bound again over the tables as they were captured, by a binder that `adjust` has prepared.

@@ -314,12 +314,12 @@ impl<W: Word> Numbers<W> {
                 places[group] = places[group].max(shown);
             });
         }
-        // Of equal values PostgreSQL keeps the last, with its scale.
+        // See `Value::is_preferred_to`.
         rows.each(|row, group| {
             let (value, shown) = value_of(row);
             let value = W::of(value);
-            let better = if fold == Fold::Min { value <= digits[group] } else { value >= digits[group] };
-            if better | (places[group] == EMPTY) {
+            let better = if fold == Fold::Min { value < digits[group] } else { value > digits[group] };
+            if better | (places[group] == EMPTY) | (value == digits[group]) & (shown > places[group]) {
                 std::hint::cold_path();
                 (digits[group], places[group]) = (value, shown);
             }
@@ -378,8 +378,10 @@ fn fold_values(fold: Fold, states: &mut [Value], values: &Vector, groups: &[u32]
                 let ty = if values.ty.is_number() { Type::Numeric } else { values.ty };
                 *state = scalar::apply(&Function::Add, &[state.clone(), value], &[ty, ty], ty)?;
             }
-            _ if stays.holds(state.compare(&value)) => {}
-            _ => *state = value,
+            _ => match state.compare(&value) {
+                order if stays.holds(order) || (order.is_eq() && !value.is_preferred_to(state)) => {}
+                _ => *state = value,
+            },
         }
     }
     Ok(())

@@ -45,13 +45,9 @@ impl Aggregate {
         Aggregate { fold: Fold::Count, argument: true.into(), distinct: false, ty: Type::Int8 }
     }
 
-    /// Whether the order of its values can show: in a sum of floats, or in which of two equal values is kept.
+    /// Whether the order of its values can show, as it does in a sum of floats.
     pub fn depends_on_order(&self) -> bool {
-        match self.fold {
-            Fold::Count => false,
-            Fold::Sum => self.ty.is_float(),
-            Fold::Min | Fold::Max => self.ty.has_synonyms(),
-        }
+        self.fold == Fold::Sum && self.ty.is_float()
     }
 
     /// Its result for a group of one row.

@@ -31,6 +31,7 @@ mod scalar;
 mod series;
 mod signature;
 mod simplify;
+mod spelling;
 mod types;
 mod uuid;
 mod value;

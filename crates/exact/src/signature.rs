@@ -208,7 +208,8 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             (vec![ty; types.len()], ty)
         }
         (Canonical | NotNull(_) | Presumed(_), [ty]) | (OnlyRow, [_, ty]) | (Negate, [ty @ Interval]) => unchanged(*ty),
-        (Spelled, [ty]) if ty.has_synonyms() => (vec![*ty], Type::Text),
+        (Spelled, [ty, ..]) if ty.has_synonyms() => (types.to_vec(), Type::Text),
+        (Place, [_, Bool, Bool]) => (types.to_vec(), Type::Text),
         (Hash, [ty]) => (vec![*ty], Type::Int8),
         (Negate | Abs, [ty]) if ty.is_number() => unchanged(*ty),
         (Add | Subtract | Multiply | Divide | Modulo, &[a, b]) if a.is_number() && b.is_number() => {

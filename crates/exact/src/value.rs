@@ -242,19 +242,6 @@ impl Value {
         }
     }
 
-    /// See [`crate::Function::Spelled`].
-    pub(crate) fn spelled(&self, ty: Type) -> Value {
-        let rank = match self.canonical() {
-            Value::Numeric(number) => crate::vector::sortable_bytes(&number),
-            Value::Interval(interval) => (interval.span() as u128 ^ 1 << 127).to_be_bytes().to_vec(),
-            Value::Float(bits) if f64::from_bits(bits).is_nan() => u64::MAX.to_be_bytes().to_vec(),
-            Value::Float(bits) => (if bits >> 63 == 1 { !bits } else { bits | 1 << 63 }).to_be_bytes().to_vec(),
-            _ => return Value::Null,
-        };
-        let rank: String = rank.iter().map(|byte| format!("{byte:02x}")).collect();
-        Value::Text(format!("{rank}|{}", self.to_text(ty).unwrap_or_default()).into())
-    }
-
     /// The one value of its type that stands for all equal ones.
     pub fn canonical(&self) -> Value {
         match self {

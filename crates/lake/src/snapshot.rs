@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use arrow::datatypes::DataType::Timestamp;
+use arrow::datatypes::TimeUnit;
 use bytes::Bytes;
 use exact::{Bounds, Code, Error, Result, Value};
 use roaring::RoaringTreemap;
@@ -196,6 +198,30 @@ impl Snapshot {
     /// The same rows. A scan then has to open each file to learn whether it can pass over it.
     pub fn without_bounds(&self) -> Snapshot {
         self.with_files(self.data_files().map(|file| DataFile { bounds: vec![], ..DataFile::clone(file) }))
+    }
+
+    /// The same rows, with each lower bound as `lowered` gives it.
+    pub fn with_lower_bounds(&self, lowered: fn(&mut Value)) -> Snapshot {
+        self.with_files(self.data_files().cloned().map(|mut file| {
+            Arc::make_mut(&mut file)
+                .bounds
+                .iter_mut()
+                .flat_map(|(range, _)| range)
+                .for_each(|range| lowered(&mut range.0));
+            file
+        }))
+    }
+
+    /// For each column that it shows, whether some file has that in nanoseconds. It reads every footer.
+    pub async fn has_nanoseconds(&self, stores: &Stores) -> Result<Vec<bool>> {
+        let of_file = |file: Arc<DataFile>| async move {
+            let parquet = file.object.open_for(stores, &self.columns).await?;
+            let is_so = |field: usize| matches!(parquet.fields()[field].read_as, Timestamp(TimeUnit::Nanosecond, _));
+            let has = |place: &usize| self.columns.candidates(*place, parquet.fields()).into_iter().any(is_so);
+            Ok(Vec::from_iter(self.shown.iter().map(|place| place.as_ref().is_ok_and(has))))
+        };
+        let files = several_at_once(self.data_files().cloned().map(of_file).collect()).await?;
+        Ok(Vec::from_iter((0..self.shown.len()).map(|column| files.iter().any(|file| file[column]))))
     }
 
     /// The same rows, with no bound that may be the value of a deleted one.

@@ -4,7 +4,7 @@ use exact::Result;
 use tables::{Body, Calls, Entry, Id, NamedScenario, Note, Origin, PinnedTable, Purge, Version, View};
 
 use crate::identities::{Identities, id_of};
-use crate::{v1, v2};
+use crate::{captures, v1, v2};
 
 /// What a name is to stand for. The new entry has the files of the old one.
 pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
@@ -30,9 +30,10 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
                 tables,
                 superseded,
                 upkeep: Default::default(),
-                views: Default::default(),
             };
-            v2::reviewed(origin, capture(*encoded)?, &table.name)
+            let mut capture = capture(*encoded)?;
+            let doubt = v2::review(&mut capture, &origin);
+            captures::with_doubt(origin, capture, &table.name, doubt)
         }
         v1::Body::Scenario(text) => {
             Body::Scenario(NamedScenario { text, calls, names: identities.asked(old), dates: Default::default() })

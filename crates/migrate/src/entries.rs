@@ -17,23 +17,30 @@ use std::future::ready;
 use bytes::Bytes;
 use cluster::{Change, Cluster, Decision, Draft, Error, Names, Result, Snapshot, Write};
 use futures::{FutureExt, StreamExt, stream};
+use lake::files::Stores;
 use tables::{Entry, Kind, Note, decode, encode, to_cluster};
 
 use crate::identities::Others;
-use crate::{Describer, calls, steps, stop_here, v1, v2};
+use crate::nanoseconds::Units;
+use crate::{Describer, Means, calls, captures, steps, stop_here, v1};
 
 const KEPT: &str = "whatif.format1.";
 /// So many fit in one proposal, however long they are.
 const NAMES_A_COMMIT: usize = 48;
 const READS_AT_ONCE: usize = 16;
 
-pub(crate) async fn migrate(cluster: &Cluster, describer: Describer) -> Result<()> {
+pub(crate) async fn migrate(cluster: &Cluster, means: &Means) -> Result<()> {
     from_format_1(cluster).await?;
-    from_format_2(cluster).await?;
-    record_calls(cluster, describer).await
+    complete(cluster, means).await
 }
 
-pub(crate) async fn record_calls(cluster: &Cluster, describer: Describer) -> Result<()> {
+/// What is left to do once no entry is of format 1.
+pub(crate) async fn complete(cluster: &Cluster, means: &Means) -> Result<()> {
+    review_captures(cluster, &means.stores).await?;
+    record_calls(cluster, means.describer).await
+}
+
+async fn record_calls(cluster: &Cluster, describer: Describer) -> Result<()> {
     fail::fail_point!("migrate::calls", |_| Err(Error::Unreachable("a failpoint was reached".into())));
     let names = cluster.fresh_names(|_| true).await?;
     let manifests = manifests(&names).await?;
@@ -56,16 +63,21 @@ pub(crate) async fn record_calls(cluster: &Cluster, describer: Describer) -> Res
 }
 
 /// Each entry is converted by itself.
-async fn from_format_2(cluster: &Cluster) -> Result<()> {
+async fn review_captures(cluster: &Cluster, stores: &Stores) -> Result<()> {
     let names = cluster.fresh_names(|_| true).await?;
-    let due = Vec::from_iter(manifests(&names).await?.into_iter().filter(|(_, old)| is_due_from_format_2(old)));
+    let due = Vec::from_iter(manifests(&names).await?.into_iter().filter(|(_, old)| is_due_for_review(old)));
     if !due.is_empty() {
         tracing::info!(entries = due.len(), "migrating");
     }
-    for batch in due.chunks(NAMES_A_COMMIT) {
-        let batch = batch.to_vec();
-        let convert = |(name, old): (String, Snapshot)| {
-            let entry = v2::converted(old.body(), &*Entry::of(&old).ok()?)?;
+    let mut units = Units::new(cluster, stores);
+    for due in due.chunks(NAMES_A_COMMIT) {
+        let mut batch = vec![];
+        for (name, old) in due {
+            let entry = Entry::of(old).map_err(to_cluster)?;
+            batch.push((name.clone(), old.clone(), units.doubt(&entry, &captures::times_to_ask_about(&entry)).await));
+        }
+        let convert = |(name, old, doubt): (String, Snapshot, _)| {
+            let entry = captures::converted(old.body(), &*Entry::of(&old).ok()?, doubt)?;
             Some((name, over_the_same_files(encode(&entry), &old)))
         };
         let converting =
@@ -125,15 +137,15 @@ async fn from_format_1(cluster: &Cluster) -> Result<()> {
 pub(crate) async fn are_any_old(cluster: &Cluster) -> Result<bool> {
     let manifests = manifests(&cluster.names(|_| false).await?.without_doubts()).await?;
     let lacks_calls = |manifest| Entry::of(manifest).is_ok_and(|entry| calls::unrecorded(&entry).is_some());
-    Ok(manifests.values().any(|it| is_of_format_1(it) || is_due_from_format_2(it) || lacks_calls(it)))
+    Ok(manifests.values().any(|it| is_of_format_1(it) || is_due_for_review(it) || lacks_calls(it)))
 }
 
 fn is_of_format_1(manifest: &Snapshot) -> bool {
     format::version_of(manifest.body()) == v1::FORMAT
 }
 
-fn is_due_from_format_2(manifest: &Snapshot) -> bool {
-    Entry::of(manifest).is_ok_and(|entry| v2::is_due(manifest.body(), &entry))
+fn is_due_for_review(manifest: &Snapshot) -> bool {
+    Entry::of(manifest).is_ok_and(|entry| captures::is_due(manifest.body(), &entry))
 }
 
 /// By name. One that is lost is left out, and `whatif.unreadable` lists it.

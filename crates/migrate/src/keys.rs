@@ -1,5 +1,5 @@
-//! The catalog's own keys: the ledger, the records of writes, and the proposals that still wait. Those of format 2 stay
-//! as they are. No I/O.
+//! The catalog's own keys: the ledger, the records of writes, and the proposals that still wait. Those of later formats than 1
+//! stay as they are. No I/O.
 //!
 //! Version 0.2 kept no ledger, so in format 1 a change of its was an excuse for names that do not match their digest. This
 //! is judged here for the last time. It takes a sign of that version which damage does not make, and three stamps whose
@@ -62,7 +62,7 @@ struct WriteRecord {
 /// See [`migration::ConvertKeys`].
 pub(crate) fn convert(keys: &Keys) -> Result<Changes, String> {
     match keys.get(migration::MAP).map(|map| format::version_of(&map.value)) {
-        Some(v2::FORMAT) => Ok(vec![]),
+        Some(v2::FORMAT..) => Ok(vec![]),
         _ => changes(keys).map_err(|error| error.message),
     }
 }

@@ -1,5 +1,5 @@
-//! The migration to this format from format 1, which versions 0.2 to 0.2.3 wrote, and from format 2, which version 0.4
-//! wrote. It runs when a node starts, and on what a backup [restores](restored).
+//! The migration to this format from format 1 (versions 0.2 to 0.2.3), format 2 (0.4) and format 3
+//! (0.5). It runs when a node starts, and on what a backup [restores](restored).
 //!
 //! | Stage | What happens | Where | After a kill |
 //! |---|---|---|---|
@@ -10,22 +10,25 @@
 //! | End | The note is removed. Only now do nodes serve, or collect a file | here | |
 //!
 //! What becomes of the entries of format 1 is a pure function of all of them. They are read as the frozen records of
-//! [`v1`], pass through the list of `steps`, and `convert` makes the records of today. Those of format 2 are read as they
-//! are, and `v2` reviews their captures. Lastly `calls` records the columns of the questions in views and named scenarios.
+//! [`v1`], pass through the list of `steps`, and `convert` makes the records of today. Those of later formats are read as they
+//! are, and `captures` reviews their captures. Lastly `calls` records the columns of the questions in views and named scenarios.
 //!
-//! **To change a stored record** in a way that `format` does not read by itself, freeze its copies in [`v1`] and `v2`, and
-//! have those make the new one.
+//! **To change a stored record** in a way that `format` does not read by itself, freeze its earlier copies as [`v1`] does, and
+//! have those make the new one. **To bind a query otherwise** and keep its meaning, have `captures` carry the stored plan over.
 
 mod calls;
+mod captures;
 mod convert;
 mod entries;
 mod identities;
 mod keys;
+mod nanoseconds;
 mod steps;
 pub mod v1;
 mod v2;
 mod values;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::{Cluster, Config, Names, Result};
@@ -40,31 +43,40 @@ const SEARCH_EVERY: Duration = Duration::from_secs(60);
 /// Describes what is committed in a cluster, with the columns that a program of this format gave.
 pub type Describer = for<'a> fn(&'a Cluster, u8) -> Box<Describe<'a>>;
 
+/// What a migration needs of the crates above it, and of the node's settings.
+#[derive(Clone)]
+pub struct Means {
+    pub describer: Describer,
+    /// Where lakes are read.
+    pub stores: Arc<lake::files::Stores>,
+}
+
 /// Joins the cluster, and returns once all that it stores is of this format, however long that takes.
-pub async fn open(config: Config, describer: Describer) -> Result<Cluster> {
+pub async fn open(config: Config, means: Means) -> Result<Cluster> {
     let cluster = Cluster::open_migrating(config, keys::convert).await?;
     tokio::select! {
-        () = finish(&cluster, describer) => {}
+        () = finish(&cluster, &means) => {}
         failure = cluster.failed() => {
             cluster.close().await;
             return Err(failure);
         }
     }
-    tokio::spawn(keep_watch(cluster.clone(), describer));
+    tokio::spawn(keep_watch(cluster.clone(), means));
     Ok(cluster)
 }
 
-/// The entry that a backup has in these bytes.
+/// The entry that a backup has in these bytes. A capture that a lake must be asked about is left for [`finish_restored`].
 pub fn restored(body: &[u8]) -> exact::Result<Entry> {
     let entry = tables::decode(body)?;
-    Ok(v2::converted(body, &entry).unwrap_or(entry))
+    let is_ready = captures::times_to_ask_about(&entry).is_empty();
+    Ok(is_ready.then(|| captures::converted(body, &entry, None)).flatten().unwrap_or(entry))
 }
 
 /// Does for a backup's entries what needs all of them to be there. If that fails, the controller does it. No client can
 /// use those entries meanwhile.
-pub async fn finish_restored(cluster: &Cluster, describer: Describer) {
+pub async fn finish_restored(cluster: &Cluster, means: &Means) {
     let recorded = loop {
-        match entries::record_calls(cluster, describer).await {
+        match entries::complete(cluster, means).await {
             // The controller has done some.
             Err(cluster::Error::Aborted(_)) => sleep(LOOK_EVERY).await,
             recorded => break recorded,
@@ -77,11 +89,11 @@ pub async fn finish_restored(cluster: &Cluster, describer: Describer) {
 
 /// A catalog of an earlier format may be restored under running nodes, a manifest that was lost may turn up, and the node
 /// that has restored a backup may die.
-async fn keep_watch(cluster: Cluster, describer: Describer) {
+async fn keep_watch(cluster: Cluster, means: Means) {
     let for_a_catalog = async {
         loop {
             sleep(RETRY_AFTER).await;
-            finish(&cluster, describer).await;
+            finish(&cluster, &means).await;
         }
     };
     let for_manifests = async {
@@ -91,7 +103,7 @@ async fn keep_watch(cluster: Cluster, describer: Describer) {
             searched.take_if(|(at, after)| at.elapsed() > SEARCH_EVERY || *after != restore);
             let is_restoring = cluster.known_manifest(UNFINISHED_RESTORE).is_some();
             if searched.is_none() && is_controller(&cluster) && !cluster.is_migrating() && !is_restoring {
-                match migrate_stragglers(&cluster, describer).await {
+                match migrate_stragglers(&cluster, &means).await {
                     Ok(()) => searched = Some((Instant::now(), restore)),
                     Err(cause) => {
                         tracing::warn!(%cause, "entries that have turned up could not be migrated yet");
@@ -109,18 +121,18 @@ async fn keep_watch(cluster: Cluster, describer: Describer) {
     }
 }
 
-async fn migrate_stragglers(cluster: &Cluster, describer: Describer) -> Result<()> {
-    if entries::are_any_old(cluster).await? { entries::migrate(cluster, describer).await } else { Ok(()) }
+async fn migrate_stragglers(cluster: &Cluster, means: &Means) -> Result<()> {
+    if entries::are_any_old(cluster).await? { entries::migrate(cluster, means).await } else { Ok(()) }
 }
 
 /// Any node could migrate, and two at once do no harm. It is left to the controller so that the work is done once.
-async fn finish(cluster: &Cluster, describer: Describer) {
+async fn finish(cluster: &Cluster, means: &Means) {
     let mut reminded = Instant::now();
     while cluster.is_migrating() {
         // Nobody can drop a table meanwhile, nor go back to the previous program to do so.
         cluster.lend_reserve(true);
         if is_controller(cluster) {
-            if let Err(cause) = migrate(cluster, describer).await {
+            if let Err(cause) = migrate(cluster, means).await {
                 tracing::warn!(%cause, "the migration waits");
                 sleep(RETRY_AFTER).await;
             }
@@ -142,10 +154,10 @@ fn is_controller(cluster: &Cluster) -> bool {
     cluster.controller().as_deref() == Some(cluster.address())
 }
 
-async fn migrate(cluster: &Cluster, describer: Describer) -> Result<()> {
+async fn migrate(cluster: &Cluster, means: &Means) -> Result<()> {
     // What the previous program proposed is as good as committed.
     cluster.enact_proposals().await?;
-    entries::migrate(cluster, describer).await?;
+    entries::migrate(cluster, means).await?;
     values::migrate(cluster).await?;
     stop_here("migrate::converted");
     cluster.end_migration().await?;

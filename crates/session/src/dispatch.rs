@@ -418,7 +418,8 @@ async fn carry_out(
             let restore = backup::Restore::stage(call, loader, path, *number, migrate::restored).boxed().await?;
             purge::take_over_restored(call, restore.purges(), &restore.captures).boxed().await?;
             restore.commit(call).boxed().await?;
-            migrate::finish_restored(resolver.cluster, committed_columns).boxed().await;
+            let means = migrate::Means { describer: committed_columns, stores: resolver.lakes.stores.clone() };
+            migrate::finish_restored(resolver.cluster, &means).boxed().await;
             Ok(Outcome::Done("RESTORE".into()))
         }
         Command::Truncate { names, cascade } => definition::truncate(call, scope, names, *cascade).boxed().await,

@@ -52,6 +52,12 @@ impl Options {
             generators: vec![],
         }
     }
+
+    /// What a migration needs on a node with these options.
+    pub fn for_migration(&self) -> migrate::Means {
+        let stores = lake::files::Stores::new(self.import_folders.clone(), self.s3.clone());
+        migrate::Means { describer: crate::committed_columns, stores: Arc::new(stores) }
+    }
 }
 
 fn machine_cores() -> usize {

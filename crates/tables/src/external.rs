@@ -144,6 +144,15 @@ impl Entry {
         self
     }
 
+    /// The same pin of an external table, with each lower bound as `lowered` gives it.
+    pub fn with_lower_bounds(mut self, lowered: fn(&mut exact::Value)) -> Entry {
+        let relation = Arc::make_mut(&mut self.relations[0]);
+        relation.statistics.columns.iter_mut().flat_map(|it| &mut it.range).for_each(|range| lowered(&mut range.0));
+        let snapshot = &mut relation.external_mut().snapshot;
+        *snapshot = snapshot.as_ref().map(|snapshot| Arc::new(snapshot.with_lower_bounds(lowered)));
+        self
+    }
+
     /// Fails if it is an external table's.
     pub fn expect_writable(&self) -> Result<()> {
         if self.external().is_none() {

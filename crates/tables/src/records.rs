@@ -76,9 +76,6 @@ pub struct Origin {
     pub doubt: Option<String>,
     #[serde(default)]
     pub upkeep: Upkeep,
-    /// Those that `over_tables` was written from. An earlier format did not record them.
-    #[serde(default)]
-    pub views: Arc<[(String, Vec<Id>)]>,
     /// The settings of the session that made it, under which its definition is always bound.
     #[serde(default)]
     pub dates: exact::Dates,

@@ -3,11 +3,6 @@
 use exact::Interval;
 use serde::{Deserialize, Serialize};
 
-use crate::records::Id;
-
-/// The query of each view that a capture reads, and the ids of what that uses.
-pub type ViewsRead = Vec<(String, Vec<Id>)>;
-
 /// What refreshes a capture.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub enum Upkeep {
@@ -19,7 +14,6 @@ pub enum Upkeep {
     /// The cluster too, once its tables have changed and it is as old as the period.
     Every {
         period: Interval,
-        views: Vec<(String, Vec<Id>)>,
         /// Why the cluster last failed to, unless that could mend by itself. It quotes no row.
         error: Option<String>,
         #[serde(default)]
@@ -39,17 +33,16 @@ impl Upkeep {
     }
 
     /// With another schedule, or with none.
-    pub fn scheduled(&self, schedule: Option<(Interval, ViewsRead)>) -> Upkeep {
-        match schedule {
-            Some((period, views)) => Upkeep::Every { period, views, error: None, is_clone: self.is_clone() },
+    pub fn scheduled(&self, period: Option<Interval>) -> Upkeep {
+        match period {
+            Some(period) => Upkeep::Every { period, error: None, is_clone: self.is_clone() },
             None if self.is_clone() => Upkeep::Clone,
             None => Upkeep::ByHand,
         }
     }
 
-    /// Once the capture has been made from the tables of today, over these views or else over the same.
-    pub fn after_making(&self, new_views: Option<&ViewsRead>) -> Upkeep {
-        let Upkeep::Every { period, views, .. } = self else { return Upkeep::ByHand };
-        Upkeep::ByHand.scheduled(Some((*period, new_views.unwrap_or(views).clone())))
+    /// Once the capture has been made from the tables of today.
+    pub fn after_making(&self) -> Upkeep {
+        Upkeep::ByHand.scheduled(self.period())
     }
 }

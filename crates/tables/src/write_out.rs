@@ -4,6 +4,8 @@
 //! been renamed, or hides those that have been added. A table in a scenario's statement may be one that only a capture
 //! still has, so unless it is as it was, it becomes a [`Reference`].
 
+use std::sync::Arc;
+
 use exact::{Code, Dates, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -13,7 +15,7 @@ use language::{
 };
 
 use crate::entry::{Body, Entry, Found};
-use crate::records::{Binding, BoundColumn, Id, NamedScenario, PinnedTable};
+use crate::records::{Binding, BoundColumn, Id, NamedScenario};
 use crate::reference::{Mismatch, Reference};
 use crate::transaction::Transaction;
 
@@ -36,17 +38,19 @@ impl NamedScenario {
 impl Transaction {
     /// The statement with a subquery in the place of each view that it reads, for a binder with these settings.
     pub async fn write_out_views(&self, statement: &str, reader: Dates) -> Result<Rewritten> {
-        self.write_out_views_over(statement, &[], reader).await
+        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0, over: None, reader }
+            .write(statement, None)
+            .await
     }
 
-    /// The same, as if these tables still had the columns that they were pinned with.
+    /// The same over just these tables, whose names and columns' names are taken for those that they have here.
     pub async fn write_out_views_over(
         &self,
         statement: &str,
-        pinned: &[PinnedTable],
+        tables: &[Arc<Entry>],
         reader: Dates,
     ) -> Result<Rewritten> {
-        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0, pinned, reader }
+        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0, over: Some(tables), reader }
             .write(statement, None)
             .await
     }
@@ -58,7 +62,7 @@ impl Transaction {
         };
         let statement = with_literals_as_stored(&NamedScenario::statement(text), *dates, reader);
         let writer =
-            Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, pinned: &[], reader };
+            Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, over: None, reader };
         Ok(writer.write(&statement, Some(scenario)).await?.text.split_off(SCENARIO_HEAD.len()))
     }
 
@@ -70,7 +74,7 @@ impl Transaction {
             transaction: self,
             mentions: Mention::all_within(&statement)?,
             depth: 0,
-            pinned: &[],
+            over: None,
             reader: Dates::default(),
         };
         Ok(writer.write(&statement, Some(holder)).await?.text.split_off(HEAD.len()))
@@ -106,7 +110,8 @@ struct Writer<'a> {
     mentions: Vec<Mention>,
     /// Inside how many views the text is.
     depth: usize,
-    pinned: &'a [PinnedTable],
+    /// The only tables that views may read, if not all.
+    over: Option<&'a [Arc<Entry>]>,
     reader: Dates,
 }
 
@@ -230,6 +235,13 @@ impl Writer<'_> {
 
     /// What to write for an entry that is to look as the binding has it.
     async fn as_bound(&self, mention: &Mention, binding: &Binding, entry: &Entry, holder: &Entry) -> Result<String> {
+        let entry = match self.over.filter(|_| entry.kind() == Kind::Table) {
+            Some(tables) => {
+                let own = tables.iter().find(|table| table.id == entry.id);
+                own.ok_or_else(|| Mismatch::Gone.of_relation(&binding.name, holder))?
+            }
+            None => entry,
+        };
         let name = &entry.table.name;
         let item = match mention.name.split_once('.').filter(|_| entry.kind() == Kind::Capture && mention.name != *name)
         {
@@ -242,8 +254,7 @@ impl Writer<'_> {
             None if mention.is_read() => self.item_of_from(entry).await?,
             None => quote_with_schema(name),
         };
-        let pinned = self.pinned.iter().find(|table| table.id == entry.id);
-        let present = pinned.map_or_else(|| Vec::from_iter(entry.column_ids()), |table| table.column_ids().collect());
+        let present = Vec::from_iter(entry.column_ids());
         if binding.has_columns(present.iter().copied()) {
             return Ok(item);
         } else if !mention.is_read() {

@@ -103,12 +103,12 @@ impl Node {
         clustering::announce(flags);
         let config = clustering::config(flags);
         let advice = config.advice.subscribe();
+        let options = engine_options(flags, larkspur);
         let cluster = tokio::select! {
-            cluster = migrate::open(config, session::committed_columns) => cluster?,
+            cluster = migrate::open(config, options.for_migration()) => cluster?,
             Err(error) = advise_clients(advice, &sql, &access) => return Err(error),
         };
         server::Log::keep_backlog_in(flags.data.join("unread.log"));
-        let options = engine_options(flags, larkspur);
         scheduler::limit_memory(options.memory_bytes);
         let engine = Engine::open(cluster, options)?;
         let options = server::Options { access, connections_max: flags.connections };

@@ -7,7 +7,7 @@ use exact::{Aggregate, Column, Expr, Fold, Function, Result, Value};
 use crate::{JoinKind, Plan, Source, Sources};
 
 /// The conditions that must all hold for this one to, with what the branches of an `OR` share taken out of it.
-pub(super) fn conjuncts(condition: Expr) -> Vec<Expr> {
+pub(crate) fn conjuncts(condition: Expr) -> Vec<Expr> {
     match condition {
         Expr::Literal(Value::Bool(true), _) => vec![],
         Expr::Call { function: Function::And, args, .. } => args.into_iter().flat_map(conjuncts).collect(),
@@ -158,7 +158,7 @@ fn risks(expr: &Expr) -> Vec<&Expr> {
 }
 
 /// Whether the condition cannot be true of a row in which all these columns are NULL.
-pub(super) fn rejects_nulls(condition: &Expr, columns: &[Column]) -> bool {
+pub(crate) fn rejects_nulls(condition: &Expr, columns: &[Column]) -> bool {
     match condition {
         Expr::Call { function: Function::And, args, .. } => args.iter().any(|arg| rejects_nulls(arg, columns)),
         Expr::Call { function: Function::Or, args, .. } => args.iter().all(|arg| rejects_nulls(arg, columns)),
@@ -179,7 +179,7 @@ fn is_null(expr: &Expr, nulls: &[Column]) -> bool {
 }
 
 /// If the constants make a part fail, it is left as it was: that is an error only for a row that reaches it.
-pub(super) fn substituted(expr: Expr, values: &HashMap<Column, Expr>) -> Expr {
+pub(crate) fn substituted(expr: Expr, values: &HashMap<Column, Expr>) -> Expr {
     if !expr.contains(&|part| matches!(part, Expr::Column(column) if values.contains_key(column))) {
         return expr;
     }

@@ -20,6 +20,7 @@ mod share;
 pub(crate) use ahead::test_ahead;
 pub use aliases::without_aliases;
 pub use conditions::factored;
+pub(crate) use conditions::{conjuncts, rejects_nulls, substituted};
 use exact::{Expr, Result};
 pub use prune::prune;
 
@@ -29,6 +30,7 @@ use crate::{Fresh, Plan, Source, Sources};
 /// Pushes conditions down, turns products into joins, orders the joins with the largest input leftmost, and prunes.
 /// The result has the same columns in the same order. Parameters and `Vary` may be present.
 pub fn optimize(plan: Plan, sources: &Sources) -> Result<Plan> {
+    let plan = plan.as_first_tried();
     let columns = plan.columns();
     let mut fresh = Fresh::after([&plan]);
     let careful = plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Terms(_), .. }));
@@ -40,8 +42,8 @@ pub fn optimize(plan: Plan, sources: &Sources) -> Result<Plan> {
 }
 
 fn simplify(mut plan: Plan) -> Result<Plan> {
-    if crate::gate::is_place_of_a_fence(&plan) {
-        // It is too late for one, so its mark can be pruned.
+    if crate::gate::is_marked(&plan) {
+        // It is too late for a second try, so the mark can be pruned.
         plan.exprs_mut().into_iter().for_each(|mark| *mark = Expr::null(mark.ty()));
     }
     for expr in plan.exprs_mut() {

@@ -2,7 +2,7 @@
 
 use exact::{Column, Columns, Expr};
 
-use crate::gate::is_place_of_a_fence;
+use crate::gate::is_marked;
 use crate::{JoinKind, Plan, join_keys};
 
 /// Removes the columns, and the work behind them, that the result does not need.
@@ -18,7 +18,7 @@ fn exactly(plan: Plan, columns: Vec<Column>) -> Plan {
 /// The plan with at least the `wanted` among its columns.
 fn narrow(mut plan: Plan, mut wanted: Columns) -> Plan {
     let unwanted = |column: &Column| !wanted.contains(column);
-    let stays = is_place_of_a_fence(&plan);
+    let stays = is_marked(&plan);
     match &mut plan {
         _ if stays => {}
         Plan::Scan { columns, .. } => columns.retain(|(_, column)| !unwanted(column)),

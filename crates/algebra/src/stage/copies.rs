@@ -45,14 +45,7 @@ fn unsteady_columns(plan: &Plan) -> Option<Columns> {
             }
         }
         _ if plan.reads().iter().any(|column| columns.contains_key(column)) => return None,
-        Plan::Aggregate { aggregates, .. } => {
-            for (column, aggregate) in aggregates.iter().filter(|(_, aggregate)| aggregate.depends_on_order()) {
-                if aggregate.fold == Fold::Sum {
-                    return None;
-                }
-                columns.insert(*column, Unsteady::Spelling);
-            }
-        }
+        Plan::Aggregate { aggregates, .. } if aggregates.iter().any(|(_, it)| it.depends_on_order()) => return None,
         Plan::Window { input, window } => {
             // Peers are put in order by value, so rows that differ only in spelling may change places.
             let parts_peers = window.calls.iter().any(|(_, call)| call.depends_on_order_of_peers());

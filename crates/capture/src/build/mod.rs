@@ -10,6 +10,7 @@ mod clone;
 mod explain;
 mod external;
 mod incremental;
+mod own_tables;
 mod refresh;
 mod sample;
 mod schedule;
@@ -41,6 +42,7 @@ use crate::stored::Capture;
 pub use accept::accept;
 pub use clone::clone;
 pub use explain::size_fields;
+pub(crate) use own_tables::OwnTables;
 pub use refresh::{Occasion, alter, refresh};
 pub(crate) use refresh::{cost_of_allowing, in_definition};
 pub use schedule::{check_names_mean_the_same, is_stale, note_failure, schedule};
@@ -79,8 +81,7 @@ pub async fn create(
     }
     let annotations = call.admit_new(Kind::Capture, &create.name.text).await?;
     let old = call.transaction.find(&create.name.text).await?.map(|found| found.entry);
-    let from = Making::Query { views: schedule::views_read(&call.transaction, &written.definition()).await? };
-    let intent = Intent::Create { or_replace: create.or_replace, annotations, from, old };
+    let intent = Intent::Create { or_replace: create.or_replace, annotations, from: Making::Query, old };
     let made = Made { intent, at: now(call), definition: written.definition() };
     let bound = prepare(call.clone(), scope.clone(), create.clone(), made).await?;
     make(call, vec![bound]).await.map(|()| None)
@@ -198,7 +199,6 @@ async fn prepare(call: Call, scope: Scope, create: CreateCapture, made: Made) ->
         refreshed: None,
         doubt: None,
         upkeep: Upkeep::default(),
-        views: Default::default(),
         dates: call.dates,
         constraints,
     };

@@ -4,18 +4,16 @@
 
 use dataflow::statistics;
 use exact::{Code, Dates, Error, Result};
-use language::{
-    AlterCapture, AsStored, CreateCapture, Definition, Mention, Name, Parameter, Rewritten, identifiers,
-    quote_with_schema,
-};
+use language::{AlterCapture, CreateCapture, Definition, Mention, Name, Parameter, identifiers};
 use provenance::Size;
 use statement::{Call, Scope};
-use tables::{Binding, BoundColumn, Entry, Found, Kind, Origin, with_columns};
+use tables::{Entry, Found, Kind, Origin};
 
 use super::artefacts::subject;
-use super::schedule::{has_its_text, has_its_views, views_read};
+use super::own_tables::{OwnTables, dropped};
 use super::{Made, Previous, bind, leave_out, make, now, prepare, try_query};
 use crate::commit::Intent;
+use crate::meaning::has_its_views;
 use crate::stored::Capture;
 
 /// Why a capture is refreshed.
@@ -46,11 +44,7 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
         }
         .map_err(in_definition)?;
         let definition = origin.definition.clone();
-        let views = match occasion == Occasion::Asked || has_its_views(&call.transaction, origin).await? {
-            true => Some(views_read(&call.transaction, &definition).await?),
-            false => None,
-        };
-        let intent = Intent::Refresh { old: old.entry.clone(), occasion, views };
+        let intent = Intent::Refresh { old: old.entry.clone(), occasion };
         let made = Made { intent, at: now(call), definition };
         let mut bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
         if occasion == Occasion::Asked && call.dates.is_day_first() && bound.definition.query.plan.reads_month_first() {
@@ -93,57 +87,15 @@ fn check_classes_still_matter(origin: &Origin, create: &CreateCapture) -> Result
 
 /// The query that the capture has, and today's rows of the same tables under the names that it has for them.
 async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> {
-    let gone = |what: String| {
-        let message = format!("its {what} has been dropped, and only REFRESH CAPTURE may make it read another");
-        Error::new(Code::new(b"55000"), message)
-    };
-    let text = &origin.over_tables;
-    let (mentions, written) = (Mention::all_within(text)?, identifiers(text));
-    let has_column = |table: &str, column: &str| {
-        origin.tables.iter().any(|pinned| pinned.name == table && pinned.column_ids().any(|it| it.0 == column))
-    };
-    let (mut tables, mut narrowed, mut lost) = (Scope::default(), vec![], vec![]);
-    for pinned in &origin.tables {
-        let name = &pinned.name;
-        let now =
-            call.transaction.find_by_id(pinned.id, name).await?.ok_or_else(|| gone(format!("table \"{name}\"")))?;
-        let now = pinned.named_as_captured(now, &written);
-        let captured = Binding::new(name, pinned.id, pinned.column_ids(), text, &mentions, &has_column).columns;
-        let used = || captured.iter().filter(|column| column.is_used);
-        let is_kept = |column: &&BoundColumn| now.entry.column_ids().any(|(_, id)| id == column.id);
-        let has_lost = !used().all(|column| is_kept(&column));
-        lost.extend(used().filter(|column| !is_kept(column)).map(|column| (name, column.name.clone())));
-        // What takes columns without naming them must not get others.
-        if !pinned.column_ids().eq(now.entry.column_ids()) {
-            let mut item = with_columns(
-                used().filter(is_kept).map(|column| (&*column.name, &*column.name)),
-                &quote_with_schema(name),
-            );
-            if has_lost {
-                let columns = used().map(|column| (column.name.clone(), None)).collect();
-                item = AsStored {
-                    holder: (Kind::View, name.clone()),
-                    relation: Some(name.clone()),
-                    columns,
-                    renames: Default::default(),
-                }
-                .around(&item);
-            }
-            // A lost column keeps its name, or that would pass to a query further out.
-            let takes = |mention: &Mention| mention.columns_taken > 0 || (has_lost && mention.is_read());
-            let taking = mentions.iter().filter(|mention| mention.name == *name && takes(mention));
-            narrowed.extend(taking.map(|mention| (mention.clone(), mention.replaced_by(item.clone()))));
-        }
-        tables.stored.insert(name.clone(), now);
-    }
-    check_views_still_fit(call, origin, &tables).await?;
-    narrowed.sort_by_key(|(mention, _)| mention.position());
-    let create = CreateCapture::parse(&Rewritten::new(text, narrowed).text)?;
+    let tables = OwnTables::of(&call.transaction, origin).await?;
+    check_views_still_fit(call, origin, &tables.scope).await?;
+    let create = CreateCapture::parse(&tables.narrowed(&origin.over_tables)?)?;
     // Only the binder can tell whether the result needs a lost column. One that the text names is the likeliest.
-    let lost = lost.into_iter().min_by_key(|(_, column)| !written.contains(column));
-    match lost.filter(|_| bind(&with_arguments(call, origin), &tables, &create, &now(call)).is_err()) {
-        Some((table, column)) => Err(gone(format!("column \"{column}\" of \"{table}\""))),
-        None => Ok((create, tables)),
+    let written = identifiers(&origin.over_tables);
+    let lost = tables.lost.into_iter().min_by_key(|(_, column)| !written.contains(column));
+    match lost.filter(|_| bind(&with_arguments(call, origin), &tables.scope, &create, &now(call)).is_err()) {
+        Some((table, column)) => Err(dropped(format!("column \"{column}\" of \"{table}\""))),
+        None => Ok((create, tables.scope)),
     }
 }
 
@@ -152,11 +104,18 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
     let reads = |text: &str, table: &str| {
         Result::<_>::Ok(Mention::all_in(text)?.iter().filter(|it| it.is_read() && it.name == table).count())
     };
+    // In the same words they make up for nothing, though a `*` may have taken a new column.
+    let has_its_words = async || {
+        call.transaction
+            .write_out_views(&origin.definition, origin.dates)
+            .await
+            .is_ok_and(|it| it.text == origin.over_tables)
+    };
     for pinned in &origin.tables {
         if tables.stored[&pinned.name].entry.version().is_some_and(|now| now.restructured_in > pinned.number)
             && reads(&origin.over_tables, &pinned.name)? > reads(&origin.definition, &pinned.name)?
             && !has_its_views(&call.transaction, origin).await?
-            && !has_its_text(&call.transaction, origin, &[]).await
+            && !has_its_words().await
         {
             let message = format!(
                 "\"{}\" has been restructured under other views, which only REFRESH CAPTURE may follow",

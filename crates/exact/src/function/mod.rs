@@ -149,7 +149,8 @@ pub enum Function {
     RegexReplace,
     /// The argument's [`crate::Value::stable_hash`] less 2⁶³, as a `bigint`. NULL has one too.
     Hash,
-    /// A text that sorts as the argument does, and equal values by their spelling, with which it ends after a `|`.
+    /// `value, place…`: a text that sorts as the value does, and equal values by their [places](Function::Place) and then by their
+    /// spelling, with which it ends after a `|`.
     Spelled,
     /// A text that meets a `character`. One that ends in a space is refused, since it is not known whether that counts.
     Unpadded,
@@ -161,6 +162,8 @@ pub enum Function {
     Fails,
     /// A strict function that depends on a session's settings, as it is computed under these. [`Dates`] makes it.
     Local(Dates, Box<Function>),
+    /// `key, descending, nulls first`: a text that sorts as the key does in that order, whatever follows it.
+    Place,
 }
 
 /// PostgreSQL's functions whose results differ from run to run, so that no rerun could confirm an answer.

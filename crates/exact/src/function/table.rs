@@ -174,6 +174,7 @@ table! {
     Root:           Shown("root"),                  Overloads,                                Strict,       No;
     Hash:           Shown("hash"),                  Overloads,                                Never,        No;
     Spelled:        Shown("spelled"),               Overloads,                                Strict,       No;
+    Place:          Shown("place"),                 Overloads,                                Never,        No;
     Unpadded:       Shown("unpadded"),              Just(&[Text], 1, Text),                   Strict,       May;
     Fails:          Shown("fails"),                 Overloads,                                Never,        No;
     ---

@@ -176,6 +176,8 @@ impl Lanes {
         if always.is_none() {
             (places.bounded.max < PLACES_RADIX as f64).then_some(())?;
             value = emitter.times(value, FloatColumn::integer(PLACES_RADIX.into()));
+            // Of equal values, the one with the most places is both the greatest and the least.
+            let places = if aggregate.fold == Fold::Max { places } else { emitter.negated(places) };
             value = emitter.plus(value, places);
         }
         let Bounded { min, max, .. } = Some(value.bounded).filter(Bounded::is_exact)?;
@@ -357,11 +359,12 @@ impl Totals {
             Form::Extreme { lane, origin, sign, scale, places } => {
                 let distances = self.values(lane);
                 let values = lanes::map(&distances, move |distance| origin + sign * distance.max(1));
-                let part =
-                    |of: fn(i64, i64) -> i64| Digits::from_narrow(lanes::map(&values, |own| of(own, PLACES_RADIX)));
+                let part = |of: &dyn Fn(i64) -> i64| Digits::from_narrow(lanes::map(&values, |own| of(sign * own)));
                 let (digits, places) = match places {
                     Some(places) => (Digits::from_narrow(values), Digits::Constant(places.into())),
-                    None => (part(i64::div_euclid), part(i64::rem_euclid)),
+                    None => {
+                        (part(&|own| sign * own.div_euclid(PLACES_RADIX)), part(&|own| own.rem_euclid(PLACES_RADIX)))
+                    }
                 };
                 (Number { digits, scale, places }, distances)
             }

@@ -29,7 +29,7 @@ pub(crate) fn fold_runs(fold: Fold, values: &Vector, ends: &[u32]) -> Option<Vec
         (Fold::Sum, _) => Number { digits: folded(fold, &digits, 0)?, scale, places: folded(Fold::Max, &places, 0)? },
         (Fold::Min, Digits::Constant(_)) => Number { digits: folded(fold, &digits, greatest)?, scale, places },
         (Fold::Max, Digits::Constant(_)) => Number { digits: folded(fold, &digits, least)?, scale, places },
-        // Of equal values the last is kept, with its places.
+        // Of equal values the one with the most places is kept.
         _ => return None,
     };
     let nulls = nulls.map(|nulls| {

@@ -139,7 +139,8 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
         }
         (Scale, [Value::Numeric(number)]) => Value::Int(number.scale.into()),
         (Draw, [Value::Int(seed), Value::Int(key)]) => Value::from_digits(crate::draw::digits(*seed, *key).into(), ty),
-        (Spelled, [value]) => value.spelled(types[0]),
+        (Spelled, [value, places @ ..]) => value.spelled(types[0], places),
+        (Place, [key, Value::Bool(descending), Value::Bool(nulls_first)]) => key.place(*descending, *nulls_first),
         (Hash, [value]) => Value::Int(i64::MIN.wrapping_add_unsigned(value.canonical().stable_hash())),
         (Presumed(reason), [Value::Null]) => return Err(Error::new(Code::DECLINED, &**reason)),
         (NotNull(column), [Value::Null]) => {

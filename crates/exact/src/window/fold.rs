@@ -31,7 +31,8 @@ trait Semigroup {
     }
 }
 
-pub(super) fn fold(fold: Fold, frames: &Frames, values: &Vector, ty: Type) -> Result<Vector> {
+/// `peers` has the first row of each group of them, unless their order is to count.
+pub(super) fn fold(fold: Fold, frames: &Frames, peers: Option<&[u32]>, values: &Vector, ty: Type) -> Result<Vector> {
     let nulls = values.validity();
     let present = Present(nulls.as_ref());
     match fold {
@@ -40,7 +41,8 @@ pub(super) fn fold(fold: Fold, frames: &Frames, values: &Vector, ty: Type) -> Re
             Ok(Vector::narrow(counts.collect(), Type::Int8, None))
         }
         Fold::Min | Fold::Max => {
-            let extreme = Extreme { present, comparer: Comparer::new(values, values), is_max: fold == Fold::Max };
+            let (comparer, peers) = (Comparer::new(values, values), peers.filter(|_| ty.has_synonyms()));
+            let extreme = Extreme { present, comparer, values, peers, is_max: fold == Fold::Max };
             Ok(pick(values, slide(&extreme, frames)?.into_iter()))
         }
         Fold::Sum if ty.is_float() => float_sums(frames, values, ty),
@@ -200,6 +202,9 @@ impl Semigroup for Present<'_> {
 struct Extreme<'a> {
     present: Present<'a>,
     comparer: Comparer,
+    values: &'a Vector,
+    /// The first row of each group, within which the spelling decides among equal values. Otherwise the last is kept.
+    peers: Option<&'a [u32]>,
     is_max: bool,
 }
 
@@ -212,7 +217,12 @@ impl Semigroup for Extreme<'_> {
 
     fn combine(&self, earlier: &u32, later: &u32) -> Result<u32> {
         let order = self.comparer.compare(*earlier as usize, *later as usize);
-        let earlier_wins = if self.is_max { order.is_gt() } else { order.is_lt() };
+        let is_preferred = |peers: &[u32]| {
+            *later < peers[peers.partition_point(|first| first <= earlier)]
+                && self.values.value(*earlier as usize).is_preferred_to(&self.values.value(*later as usize))
+        };
+        let earlier_wins =
+            if order.is_eq() { self.peers.is_some_and(is_preferred) } else { order.is_gt() == self.is_max };
         Ok(if earlier_wins { *earlier } else { *later })
     }
 }

@@ -244,7 +244,10 @@ impl WindowCall {
             Fold(fold) if let Some(totals) = fold::running(fold, &self.frame, rows, &arguments[0]) => {
                 totals.cast(self.ty)?
             }
-            Fold(fold) => fold::fold(fold, &self.frame.of(rows)?, &arguments[0], self.ty)?,
+            Fold(fold) => {
+                let peers = Some(&rows.peers[..]).filter(|_| !self.frame.parts_peers());
+                fold::fold(fold, &self.frame.of(rows)?, peers, &arguments[0], self.ty)?
+            }
             StringAgg => string_agg(&self.frame.of(rows)?, &arguments[0], &arguments[1], self.ty)?,
             OrderedSet(aggregate) => aggregate.evaluate(rows, &arguments, self.ty)?,
         })

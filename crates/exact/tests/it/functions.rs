@@ -16,7 +16,7 @@ const WORDS: &[&str] = &["UTC", "Europe/Paris", "(", "(b)", "\\", "i", "g", "YYY
 /// Those that PostgreSQL lacks are held to our own results alone.
 fn is_our_own(function: &Function) -> bool {
     use Function::*;
-    matches!(function, Draw | Canonical | OnlyRow | Root | Hash | Spelled | Unpadded | Fails)
+    matches!(function, Draw | Canonical | OnlyRow | Root | Hash | Spelled | Place | Unpadded | Fails)
         || matches!(function, NotNull(_) | Presumed(_) | Varchar { .. })
 }
 

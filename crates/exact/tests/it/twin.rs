@@ -60,8 +60,10 @@ fn fold_plainly(aggregate: &Aggregate, values: impl Iterator<Item = Value>) -> V
         Fold::Min => (Function::Least, ty),
         Fold::Max => (Function::Greatest, ty),
     };
-    let step = |sum, next| {
-        let args = vec![Expr::Literal(next, carrier), Expr::Literal(sum, carrier)];
+    let step = |sum: Value, next: Value| {
+        // Of equal arguments the first wins.
+        let args = if next.is_preferred_to(&sum) { [next, sum] } else { [sum, next] };
+        let args = args.map(|arg| Expr::Literal(arg, carrier)).into();
         Expr::call(function.clone(), args).unwrap().evaluate_row(&|_| Value::Null).unwrap()
     };
     let folded = values.map(|value| value.cast(ty, carrier).unwrap()).reduce(step).unwrap_or(Value::Null);

@@ -2,6 +2,7 @@
 //!
 //! PostgreSQL computes one that it *materialises* once and by itself. So its copies must all give the same rows
 //! ([`crate::build::repeatable`]), and no condition from outside may fail on a row that it drops ([`crate::build::fence`]).
+//! What can fail in it is computed for all its rows, by a [side check](algebra::Plan::with_side_checks).
 
 use std::ops::ControlFlow;
 
@@ -69,6 +70,7 @@ impl Binder<'_> {
         }
         let mark = self.builder.compute(&mut copy, true.into());
         self.builder.marks.insert(mark, mark);
+        self.builder.note_whole(&copy, mark, outputs.clone());
         let copy = copy.keep(outputs.clone());
         cte.uses.push(Use { outputs, mark, unsteady });
         Ok(Some(BoundQuery::named(copy, cte.rows.outputs.iter().map(|output| output.name.clone()))))

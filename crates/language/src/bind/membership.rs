@@ -262,9 +262,15 @@ impl Binder<'_> {
             costs.note_array(&Expr::any(matches.clone()), &matches[listed.min(1)..], listed);
         }
         // No member differs from itself, so this is false unless it fails.
+        let has_subquery = matches.iter().any(|it| self.subqueries.has_subquery(it));
         for member in failing {
             let differs = Expr::call(Function::NotEqual, vec![member.clone(), member])?;
-            matches.insert(0, boolean_call(Function::Same, vec![differs, true.into()]));
+            if has_subquery {
+                // It may turn out a constant, which PostgreSQL does not know, and an `OR` with a true one is folded away.
+                matches = vec![boolean_call(Function::Case, vec![differs, true.into(), Expr::any(matches)])];
+            } else {
+                matches.insert(0, boolean_call(Function::Same, vec![differs, true.into()]));
+            }
         }
         Ok(Expr::any(matches))
     }

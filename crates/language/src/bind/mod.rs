@@ -79,6 +79,7 @@ use self::query::{BoundQuery, Output};
 use self::relax::Switches;
 use self::scope::{Clause, Scope, Scopes};
 pub use self::shown::Shown;
+use self::stable::check_planned_constants;
 pub(crate) use self::types::stored_column;
 use self::typing::Typing;
 use crate::build::subqueries::Subqueries;
@@ -151,6 +152,8 @@ pub struct Binder<'a> {
     failing_constant: Option<Expr>,
     /// How many aggregates have had one.
     failing_aggregates: usize,
+    /// The columns of the aggregates of the `SELECT` that was bound last.
+    last_aggregates: Vec<exact::Column>,
     /// The output columns of the subqueries in `FROM`.
     subquery_outputs: Columns,
     /// Whether a [stable] value has been bound, and whether each is to be held.
@@ -190,6 +193,7 @@ impl<'a> Binder<'a> {
             scalars: BTreeMap::new(),
             failing_constant: None,
             failing_aggregates: 0,
+            last_aggregates: Vec::new(),
             subquery_outputs: Columns::new(),
             has_stable_values: Cell::new(false),
             holds_stable_values: false,
@@ -368,7 +372,14 @@ impl<'a> Binder<'a> {
         }
         let mut unmentioned = std::mem::take(&mut self.subquery_outputs);
         self.scopes.mentions.iter().for_each(|mention| _ = unmentioned.remove(&mention.column));
-        let plan = self.builder.finished(without_unread_failures(plan, &unmentioned), is_captured)?;
+        let plan = without_unread_failures(plan, &unmentioned);
+        if self.typing.folds_as_planned {
+            check_planned_constants(&plan)?;
+        }
+        let plan = self.builder.finished(plan, is_captured)?;
+        // What is traced has been answered already.
+        let is_traced = self.builder.is_for_tracing || self.marking.is_some();
+        let plan = if is_traced { plan } else { self.builder.with_side_checks(plan)? };
         // A capture stores its plan. One that is traced or relaxed may be asked for columns that nothing reads.
         let is_stored_as_it_is = is_captured && !self.switches.is_relaxing() && !self.builder.is_for_tracing;
         Ok(if is_stored_as_it_is && self.builder.has_followed_a_recipe { algebra::prune(plan) } else { plan })

@@ -251,10 +251,17 @@ impl Binder<'_> {
         }
         if is_inherited || !order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
             let others = self.tie_breakers_among(&plan, &columns[..width]);
+            let written = Vec::from_iter(order.iter().map(|item| item.value.clone()));
             for OrderItem { value, descending, nulls_first } in
                 order.into_iter().chain(others).unique_by(|item| item.value.clone())
             {
+                let is_written = written.contains(&value);
                 let column = self.builder.materialize(&mut plan, vec![canonical(value)])[0];
+                if is_written {
+                    self.builder.tie_breakers.remove(&column);
+                } else if keys.iter().all(|key: &SortKey| key.column != column) {
+                    self.builder.tie_breakers.insert(column);
+                }
                 keys.push(SortKey { column, descending, nulls_first });
             }
             // Ties show where a limit cuts through them, which may be one of a query further out.
@@ -268,6 +275,7 @@ impl Binder<'_> {
             plan = Plan::Sort { input: Box::new(plan), keys: keys.into_iter().unique_by(|key| key.column).collect() };
         }
         if tail.limits() {
+            self.builder.whole.has_unsorted_limit |= tail.order.is_empty() && tail.count.is_some();
             plan = Plan::Limit { input: Box::new(plan), offset, count };
         }
         Ok(plan.keep(columns[..width].to_vec()))

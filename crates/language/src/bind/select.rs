@@ -134,6 +134,7 @@ impl Binder<'_> {
         let (mut values, labels): (Vec<_>, Vec<_>) =
             targets.into_iter().map(|target| (target.value, (target.name, target.untyped))).unzip();
         let is_grouped = !group_by.is_empty() || select.having.is_some() || !aggregates.is_empty();
+        let folds = Vec::from_iter(aggregates.folds.iter().map(|(column, _)| *column));
         let is_plain = !is_grouped && windows.is_empty() && series.is_none();
         let is_pulled_up =
             is_plain && tail.is_empty() && !matches!(select.distinct, Some(Distinct::Distinct | Distinct::On(_)));
@@ -208,6 +209,7 @@ impl Binder<'_> {
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
         columns.iter().zip(planned).for_each(|(column, (limit, constant))| self.note_output(*column, limit, constant));
         columns.iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(*column, ty));
+        self.last_aggregates = folds;
         let output = |((name, untyped), column)| Output { name, column, untyped };
         Ok(BoundQuery { plan, outputs: labels.into_iter().zip(columns).map(output).take(width).collect() })
     }

@@ -6,8 +6,9 @@
 //!
 //! They are also held in a statement whose constants have failed without that, since PostgreSQL computes a stable
 //! expression only for a row, and in the query of a [new table](super::folded_case).
-//! Any other keeps its literals, and so the plan that a capture may have stored.
+//! Any other keeps its literals, and so the plan that a capture may have stored. It is bound with them held too, only for the errors.
 
+use algebra::Plan;
 use exact::{Column, Expr, Function, Result};
 
 use super::Binder;
@@ -34,6 +35,15 @@ impl Binder<'_> {
                 self.holds_stable_values = false;
                 bound.map_err(|_| error)
             }
+            // A stable condition has been folded, with the constants that it guards. PostgreSQL computes those first.
+            Ok(bound) if self.has_stable_values.get() && !self.typing.describing && !self.switches.is_relaxing() => {
+                let mut holding = Binder { typing, holds_stable_values: true, ..self.another() };
+                holding.typing.folds_as_planned = true;
+                match bind(&mut holding) {
+                    Err(error) if error.code.as_str().starts_with("22") => Err(error),
+                    _ => Ok(bound),
+                }
+            }
             bound => bound,
         }
     }
@@ -52,4 +62,17 @@ pub(super) fn is_computed_when_planned(expr: &Expr) -> bool {
     let mut expr = expr.clone();
     expr.replace(&mut |part| part.is_stable_call().then(|| Column { id: 0, ty: part.ty() }.into()));
     expr.clone().simplify().unwrap_or(expr).columns().is_empty()
+}
+
+/// Raises the errors of the constants that PostgreSQL's planner computes, whatever stable conditions guard them.
+pub(super) fn check_planned_constants(plan: &Plan) -> Result<()> {
+    let mut exprs = Vec::new();
+    plan.walk(&mut |node| match node {
+        // As one conjunction, so that a false conjunct spares those after it.
+        Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } => {
+            exprs.push(Expr::all(conditions.clone()))
+        }
+        _ => exprs.extend(node.exprs().into_iter().cloned()),
+    });
+    exprs.into_iter().try_for_each(|expr| expr.simplify_as_planned().map(drop))
 }

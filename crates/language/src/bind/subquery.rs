@@ -32,7 +32,7 @@ impl Binder<'_> {
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
         let operators = self.switches.operator_count();
         let failing_aggregates = self.failing_aggregates;
-        let rows = self.subquery(query)?;
+        let rows = self.subquery_with_all_groups(query)?;
         // We drop its select list, but PostgreSQL keeps one that has an aggregate. So a failure there moves to its value.
         let mut values = Vec::new();
         if self.failing_aggregates > failing_aggregates {
@@ -55,7 +55,7 @@ impl Binder<'_> {
         // PostgreSQL binds the subquery first.
         let early = self.is_rehearsal.then(|| self.subquery(query)).transpose()?;
         let row = self.row(value)?;
-        let rows = early.map_or_else(|| self.subquery(query), Ok)?;
+        let rows = early.map_or_else(|| self.subquery_with_all_groups(query), Ok)?;
         if rows.outputs.len() != row.len() {
             let how = if rows.outputs.len() > row.len() { "many" } else { "few" };
             return Err(Error::new(Code::SYNTAX, format!("subquery has too {how} columns")));
@@ -77,6 +77,15 @@ impl Binder<'_> {
             Clause::Plain(place) => Err(Error::unsupported(format_args!("a subquery in {place}"))),
             _ => self.count_relation().and_then(|()| self.without_marks(|binder| binder.rows(query, Consumer::Query))),
         }
+    }
+
+    /// A subquery that is only asked for a match. PostgreSQL still computes every aggregate of its own, for every group.
+    fn subquery_with_all_groups(&mut self, query: &ast::Query) -> Result<BoundQuery> {
+        let rows = self.subquery(query)?;
+        if let (ast::SetExpr::Select(_), Some(first)) = (&*query.body, self.last_aggregates.first()) {
+            self.builder.note_whole(&rows.plan, *first, self.last_aggregates.clone());
+        }
+        Ok(rows)
     }
 
     fn stand_in(&mut self, ty: Type, plan: Plan, question: SubqueryKind) -> Column {

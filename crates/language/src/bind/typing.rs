@@ -63,6 +63,8 @@ pub(super) struct Typing<'a> {
     pub arrays: std::collections::BTreeMap<usize, Type>,
     /// Whether some argument is pending, so that nothing can be computed yet.
     pub describing: bool,
+    /// Whether constants are first folded as PostgreSQL's planner does, which leaves what is stable.
+    pub folds_as_planned: bool,
     /// The inputs of a sweep or a search.
     pub point: Vec<Coordinate>,
     /// The parameters, while a capture's query is bound.
@@ -86,6 +88,7 @@ impl<'a> Typing<'a> {
             integer_uses: vec![0; arguments.len()],
             widest: vec![None; arguments.len()],
             settled: vec![None; arguments.len()],
+            folds_as_planned: false,
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
             settled_arrays: Default::default(),
             arrays: Default::default(),
@@ -180,12 +183,17 @@ impl<'a> Typing<'a> {
 
     /// The expression with its constant parts computed, if they can be yet.
     pub(super) fn simplified(&self, expr: Expr) -> Result<Expr> {
-        if self.describing { Ok(expr) } else { expr.simplify() }
+        if self.describing { Ok(expr) } else { self.as_planned(expr)?.simplify() }
     }
 
     /// The same for a condition or a count, [which may fail sooner](Expr::simplify_estimated).
     pub(super) fn estimated(&self, expr: Expr) -> Result<Expr> {
-        if self.describing { Ok(expr) } else { expr.simplify_estimated() }
+        if self.describing { Ok(expr) } else { self.as_planned(expr)?.simplify_estimated() }
+    }
+
+    /// Raises the errors of the constants that only a stable condition guards, if it is to.
+    pub(super) fn as_planned(&self, expr: Expr) -> Result<Expr> {
+        if self.folds_as_planned { expr.simplify_as_planned() } else { Ok(expr) }
     }
 
     /// The value of an expression that reads no columns.

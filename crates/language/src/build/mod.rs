@@ -7,6 +7,7 @@
 //! | `window` | window functions, with their ties broken |
 //! | `set` | `UNION`, `INTERSECT` and `EXCEPT` as unions and aggregates |
 //! | `inherit` | the order that rows bring with them, spelled out where it shows |
+//! | `synonyms` | which of equal values a group shows, where its rows have an order |
 //! | `fence` | no failing condition inside a query that PostgreSQL would materialise |
 //! | `repeatable` | the same rows from each copy of a part that is computed twice |
 //! | `pull_up` | a subquery's column computed only where PostgreSQL would compute it |
@@ -25,11 +26,12 @@ mod recipe;
 pub mod repeatable;
 pub mod set;
 pub mod subqueries;
+mod synonyms;
 pub mod window;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use algebra::{Fresh, Plan, Source};
+use algebra::{Fresh, Plan, Source, WholeParts};
 use exact::{Aggregate, Column, Columns, Expr, Result, Type};
 
 use self::expr::{any_value, canonical, size, split_conjuncts};
@@ -53,8 +55,12 @@ pub struct PlanBuilder {
     /// The marks on the uses of all `WITH` queries and their copies, each with the use's own. A use may be copied before
     /// it is known whether its query is materialised.
     pub marks: BTreeMap<Column, Column>,
+    /// What PostgreSQL computes whole. The uses of all `WITH` queries that can fail are among them, materialised or not.
+    pub whole: WholeParts,
     /// The columns whose values have to be the same in several copies of a plan.
     pub computed_twice: Columns,
+    /// The sort keys that no `ORDER BY` has asked for.
+    pub tie_breakers: Columns,
     /// The keys by which windows take their rows in the order that those inherit.
     pub inherited_keys: Columns,
     /// The columns that a relation shows and has no values for, each with that relation and its place there. They break no ties.
@@ -109,7 +115,7 @@ impl PlanBuilder {
             representatives[at] = self.column(key.ty);
             aggregates.push((representatives[at], any_value((*key).into())));
         }
-        (plan.aggregate(identities, aggregates), representatives)
+        (self.aggregate(plan, identities, aggregates, &representatives), representatives)
     }
 
     /// The same expression, counted as a copy.
@@ -146,11 +152,21 @@ impl PlanBuilder {
             if self.pullable.contains(&original) {
                 self.pullable.insert(copied);
             }
+            if self.tie_breakers.contains(&original) {
+                self.tie_breakers.insert(copied);
+            }
             if self.computed_twice.contains(&original) {
                 self.computed_twice.insert(copied);
             }
             if let Some(&first) = self.marks.get(&original) {
                 self.marks.insert(copied, first);
+            }
+            if let Some(outputs) = self.whole.outputs.get(&original) {
+                let outputs = outputs.iter().filter_map(|output| renamed.get(output).copied()).collect();
+                self.whole.outputs.insert(copied, outputs);
+            }
+            if self.whole.holders.contains(&original) {
+                self.whole.holders.insert(copied);
             }
             if let Some(&is_said) = self.fences.get(&original) {
                 self.fences.insert(copied, is_said);
@@ -175,6 +191,7 @@ impl PlanBuilder {
     /// Gives the next query the whole allowance of copies.
     pub fn start_query(&mut self) {
         self.copied_parts = 0;
+        self.whole = WholeParts::default();
     }
 
     /// The finished plan, with its constants folded as PostgreSQL's planner would fold them.
@@ -193,6 +210,20 @@ impl PlanBuilder {
         };
         fence::put_up(&mut plan, &self.fences.keys().copied().collect(), for_values, &mut self.fresh);
         self.repeatable(plan)
+    }
+
+    /// Notes that PostgreSQL computes these outputs of the rows whole, if they can fail and read no row outside them.
+    pub fn note_whole(&mut self, rows: &Plan, mark: Column, outputs: Vec<Column>) {
+        if rows.can_fail() && rows.check().is_ok() {
+            self.whole.outputs.insert(mark, outputs);
+        }
+    }
+
+    /// The finished plan, with a check beside it for each part that PostgreSQL computes though no row needs it.
+    pub fn with_side_checks(&mut self, plan: Plan) -> Result<Plan> {
+        let is_materialised = |first: &Column| self.fences.contains_key(first);
+        self.whole.outputs.retain(|mark, _| self.marks.get(mark).is_none_or(is_materialised));
+        plan.with_side_checks(&self.whole, &mut self.fresh)
     }
 
     /// Those of a plan's columns that can break ties. One whose constant fails either fails the statement, or is

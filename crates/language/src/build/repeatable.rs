@@ -7,8 +7,7 @@
 //! | What | Is made to |
 //! |---|---|
 //! | a sum of floats | add its terms from the least up |
-//! | `min`, `max` or a group's key, among equal values such as 1.0 and 1.00 | choose by their spelling |
-//! | a `LIMIT` or a window, among rows that differ only so | order them by their spelling |
+//! | a `LIMIT` or a window, among rows that differ only as 1.0 and 1.00 do | order them by their spelling |
 //!
 //! Each gives what PostgreSQL could have given. They cost time, so only the columns that are computed twice pay.
 
@@ -51,20 +50,12 @@ impl PlanBuilder {
     }
 
     fn steadied(&mut self, mut plan: Plan) -> Result<Plan> {
-        let mut results = Vec::new();
         match &mut plan {
             Plan::Aggregate { input, keys, aggregates, .. } => {
                 for (column, fold) in aggregates {
-                    if !fold.depends_on_order() || !self.computed_twice.contains(column) {
-                        continue;
-                    } else if fold.fold == Fold::Sum {
+                    if fold.depends_on_order() && self.computed_twice.contains(column) {
                         *fold = self.sum_in_order(input, keys, fold)?;
-                        continue;
                     }
-                    let spelled = Expr::call(Function::Spelled, vec![fold.argument.clone()])?;
-                    *fold = Aggregate::new(fold.fold, spelled, false)?;
-                    let result = std::mem::replace(column, self.column(Type::Text));
-                    results.push((result, Expr::from(*column).unspelled(result.ty)?));
                 }
             }
             Plan::Window { input, window } if window.calls.iter().any(|(it, _)| self.computed_twice.contains(it)) => {
@@ -82,7 +73,7 @@ impl PlanBuilder {
             }
             _ => {}
         }
-        Ok(results.into_iter().fold(plan, |plan, (column, value)| plan.extend(column, value)))
+        Ok(plan)
     }
 
     /// Keys that tell equal values of these columns apart.

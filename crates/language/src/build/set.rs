@@ -45,7 +45,7 @@ impl PlanBuilder {
                 aggregates.push((*column, any_value(of_left)));
             }
         }
-        let groups = both.aggregate(keys, aggregates);
+        let groups = self.aggregate(both, keys, aggregates, &columns);
         let [in_left, in_right] = counts.map(Expr::from);
         let present = |count: &Expr| boolean_call(Function::Greater, vec![count.clone(), bigint(0)]);
         let plan = match (op, all) {

@@ -17,6 +17,7 @@ use itertools::Itertools;
 use super::PlanBuilder;
 use super::expr::{canonical, fails_on_rows, is_null, not, substitute};
 use super::inherit::{Twins, inherited_order, is_listed, is_sorted};
+use super::synonyms::{chooses, has_an_order};
 
 /// An item of an `ORDER BY`.
 #[derive(Clone, PartialEq)]
@@ -147,7 +148,9 @@ impl PlanBuilder {
         let Windows(windows) = windows;
         let keeps_order = |window: &PendingWindow| window.keys.order.is_empty() && window.depends_on_order_of_peers();
         let inherits = windows.iter().any(keeps_order) && (is_sorted(&plan) || is_listed(&plan));
-        let inherited = if inherits { inherited_order(&mut plan, twins, self) } else { Vec::new() };
+        let chooses_in_order = windows.iter().any(PendingWindow::takes_the_last) && has_an_order(&plan);
+        let order = if inherits || chooses_in_order { inherited_order(&mut plan, twins, self) } else { Vec::new() };
+        let inherited = if inherits { order.clone() } else { Vec::new() };
         self.inherited_keys.extend(inherited.iter().map(|key| key.column));
         let breaks_ties = windows.iter().any(PendingWindow::depends_on_order_of_peers);
         let available = if breaks_ties { self.with_values(&plan, plan.columns()) } else { Vec::new() };
@@ -159,7 +162,9 @@ impl PlanBuilder {
             let partition =
                 pending.keys.partition.iter().map(|key| rows.column(&canonical(key.clone()))).unique().collect();
             let mut window = Window { partition, order: rows.sort_keys(&pending.keys.order), ..Window::default() };
-            let results = pending.calls.iter().map(|call| rows.call(call, &mut window)).collect::<Result<Vec<_>>>()?;
+            let order = Some(&order[..]).filter(|_| chooses_in_order && pending.takes_the_last());
+            let results =
+                pending.calls.iter().map(|call| rows.call(call, order, &mut window)).collect::<Result<Vec<_>>>()?;
             if pending.depends_on_order_of_peers() {
                 // PostgreSQL sorts once for windows of which one has the other's keys and more.
                 let alike = windows.iter().map(|other| &other.keys).filter(|other| pending.keys.is_prefix_of(other));
@@ -199,9 +204,22 @@ impl PlanBuilder {
 }
 
 impl PendingWindow {
+    /// Whether it has no keys to sort by, and so shows the last of equal values in the order in which its rows come.
+    fn takes_the_last(&self) -> bool {
+        self.keys.partition.is_empty()
+            && self.keys.order.is_empty()
+            && self.calls.iter().any(|it| extreme_of(&it.call).is_some())
+    }
+
     fn depends_on_order_of_peers(&self) -> bool {
         self.calls.iter().any(|pending| pending.call.depends_on_order_of_peers())
     }
+}
+
+/// The fold of a call that chooses among the equal values of all its peers.
+fn extreme_of(call: &WindowCall) -> Option<exact::Fold> {
+    let WindowFunction::Fold(fold) = call.function else { return None };
+    (chooses(fold, call.ty) && !call.depends_on_order_of_peers()).then_some(fold)
 }
 
 impl Computed<'_> {
@@ -237,8 +255,17 @@ impl Computed<'_> {
     }
 
     /// Adds to the window what a call needs, and gives the call's result.
-    fn call(&mut self, PendingCall { call, default, .. }: &PendingCall, window: &mut Window) -> Result<Expr> {
+    fn call(
+        &mut self,
+        PendingCall { call, default, .. }: &PendingCall,
+        order: Option<&[SortKey]>,
+        window: &mut Window,
+    ) -> Result<Expr> {
         use WindowFunction::{Lag, LastValue, Lead, NthValue};
+        if let Some((order, fold)) = order.zip(extreme_of(call)) {
+            let arguments = vec![self.builder.in_its_place(&call.arguments[0], order, fold == exact::Fold::Min)];
+            return self.add(WindowCall { arguments, ty: Type::Text, ..call.clone() }, window).unspelled(call.ty);
+        }
         let fetches = matches!(call.function, Lag | Lead | LastValue | NthValue);
         if !fetches || (default.is_none() && !fails_on_rows(&call.arguments[0])) {
             return Ok(self.add(call.clone(), window));

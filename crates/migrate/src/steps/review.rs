@@ -4,7 +4,8 @@
 //! no list of mistakes, nor of versions. Those that earlier versions made after binding are known by their marks.
 //! A definition that is now refused gives no plan to compare, and is in doubt only if the refusal stands for a mistake.
 
-use algebra::{Fresh, JoinKind, Plan};
+use algebra::{JoinKind, Plan};
+use capture::meaning::{form_of_its_rows, is_kept_form};
 use capture::{Doubts, Rerun};
 use exact::{Error, Expr, Function, Result, Value};
 use language::{Binder, CreateCapture, Definition};
@@ -142,27 +143,21 @@ enum Fences {
     Ignored,
 }
 
-/// Whether the capture's plan is what it would keep of a query that is `bound` so, but for unused columns and their numbers.
+/// Whether the capture's plan is what it would keep of a query that is `bound` so.
 fn is_stored_form(capture: &Capture, bound: &Plan, fences: Fences) -> bool {
-    let plain = |mut plan: Plan| {
-        plan.walk_mut(&mut |node| match node {
-            // Any order of peers is right if it leaves no tie, but that of version 0.2 could.
-            Plan::Window { window, .. } if !capture.is_of_version_0_2() => window.tie_breakers.clear(),
-            Plan::Limit { input, offset: Expr::Literal(Value::Int(0), _), count: Expr::Literal(Value::Null, _) }
-                if fences == Fences::Ignored =>
-            {
-                *node = input.take();
+    let compared = |mut plan: Plan| {
+        plan.walk_mut(&mut |node| {
+            if fences == Fences::Ignored && node.is_fence() {
+                *node = node.inputs_mut().remove(0).take();
             }
-            _ => {}
         });
-        algebra::prune(plan).renumbered(&mut Fresh::default())
+        plan
     };
-    capture.plan == *bound || {
-        let stored = plain(capture.plan.clone());
-        // Where a version puts its gates changes no row. Version 0.2 had none, and may fail for lack of them.
-        let ungated = |plan: &Plan| plain(plan.clone().without_gates());
-        stored == plain(bound.clone())
-            || bound.clone().gated().is_ok_and(|gated| stored == plain(gated))
-            || (!capture.is_of_version_0_2() && ungated(&capture.plan) == ungated(bound))
+    let stored = compared(capture.plan.clone());
+    let forms = || [Ok(bound.clone()), bound.clone().gated()].into_iter().flatten().map(compared);
+    match capture.is_of_version_0_2() {
+        // Its order of peers could leave a tie. It had no gates, and may fail for lack of them.
+        true => forms().any(|form| form_of_its_rows(form) == form_of_its_rows(stored.clone())),
+        false => forms().any(|form| is_kept_form(&stored, &form)),
     }
 }

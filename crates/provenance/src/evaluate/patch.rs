@@ -309,8 +309,12 @@ impl Evaluator<'_> {
                             merges.push((self.fresh.column(column.ty), measure.merge(only_if(rows, partial.into()))));
                             Expr::from(merges[merges.len() - 1].0)
                         });
-                    let is_lost = is_true(Expr::call(Function::Equal, vec![gone, best.clone()])?);
-                    doubts.push(Expr::all([is_lost.clone(), not(same(gained.clone(), best.clone()))]));
+                    // An equal value of another spelling neither takes the best away nor stands in for it.
+                    let spelled = |value: &Expr| {
+                        if column.ty.has_synonyms() { value.clone().cast(Type::Text) } else { Ok(value.clone()) }
+                    };
+                    let is_lost = is_true(Expr::call(Function::Equal, vec![spelled(&gone)?, spelled(&best)?])?);
+                    doubts.push(Expr::all([is_lost.clone(), not(same(spelled(&gained)?, spelled(&best)?))]));
                     extremes.push((*column, choose(is_lost, gained, best)));
                 }
             }

@@ -102,6 +102,17 @@ impl<'r, 's> Distributor<'r, 's> {
                 let function = if aggregate.fold == Fold::Min { Function::Least } else { Function::Greatest };
                 return Expr::call(function, ends.into_iter().map(|end| self.aggregate(end)).collect());
             }
+            // Among rows with one value only their places decide, and those fold by themselves.
+            (Fold::Min | Fold::Max, Kind::Mixed)
+                if let Expr::Call { function: Function::Spelled, args, ty } = argument
+                    && args.len() > 1
+                    && args[1..].iter().all(|place| self.kind(place) == Kind::Fixed) =>
+            {
+                let places = Expr::Call { function: Function::Concat, args: args[1..].to_vec(), ty: *ty };
+                let args =
+                    vec![self.opaque(&args[0]), self.coefficient(Aggregate::new(aggregate.fold, places, false)?)];
+                Aggregate { argument: Expr::Call { function: Function::Spelled, args, ty: *ty }, ..aggregate.clone() }
+            }
             _ => Aggregate { argument: self.opaque(argument), ..aggregate.clone() },
         };
         Ok(self.aggregate(over_terms))

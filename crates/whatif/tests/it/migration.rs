@@ -118,7 +118,10 @@ fn a_lone_node_is_migrated_though_it_is_killed_at_any_step() -> Result<()> {
         let passed = STEPS[..place].iter().filter(|earlier| *earlier == step).count();
         run_until(service, &format!("migrate::{step}={passed}*off->return"))?;
         // The released program refuses such a folder before it touches anything.
-        assert!(fs::read_to_string(service.data(0).join("cluster-id"))?.starts_with("format 3 "));
+        assert!(
+            fs::read_to_string(service.data(0).join("cluster-id"))?
+                .starts_with(&format!("format {} ", format::VERSION))
+        );
         service.restart(0)?;
         check_whole(service)?;
     }

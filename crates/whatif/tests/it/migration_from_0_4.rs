@@ -97,7 +97,10 @@ fn a_lone_node_is_migrated_though_it_is_killed_at_any_step() -> Result<()> {
         let passed = STEPS[..place].iter().filter(|earlier| *earlier == step).count();
         run_until(service, &format!("migrate::{step}={passed}*off->return"))?;
         // The released program refuses such a folder before it touches anything.
-        assert!(fs::read_to_string(service.data(0).join("cluster-id"))?.starts_with("format 3 "));
+        assert!(
+            fs::read_to_string(service.data(0).join("cluster-id"))?
+                .starts_with(&format!("format {} ", format::VERSION))
+        );
         service.restart(0)?;
         check_whole(service)?;
     }
@@ -230,5 +233,22 @@ fn a_doubt_is_listed_and_ends_only_by_a_refresh_or_an_acceptance() -> Result<()>
     client.execute("ALTER CAPTURE of_replaced ACCEPT")?;
     assert_eq!(scalar(client, "WHAT IF (UPDATE replaced SET amount = amount * 2) TABLE of_replaced")?, "60");
     assert_eq!(scalar(client, listed)?, "of_delta of_renamed of_uncommitted of_versions");
+    Ok(())
+}
+
+/// See `bound-otherwise.sql`.
+#[test]
+fn a_capture_that_was_bound_otherwise_is_in_doubt_though_0_5_has_trusted_it() -> Result<()> {
+    let script = formats().join("bound-otherwise.slt");
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    fs::create_dir(service.data(0))?;
+    tar("--extract", &formats().join("bound-otherwise.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    assert!(!is_in_doubt(&mut service.connect(0)?, "accepted")?);
+    bench::golden::run(&service, &script)?;
+    for archive in ["archive-0.4", "archive-0.5"] {
+        bench::golden::run(&restored(1, service.data(0), archive)?, &script)?;
+    }
     Ok(())
 }

@@ -42,7 +42,7 @@ impl Decorrelator<'_> {
     ) -> Result<Plan> {
         let mut on = Vec::new();
         if let SubqueryKind::Any(mut comparison) = question {
-            rows = inline_projection(rows, &mut comparison);
+            rows = self.inline_projection(rows, &mut comparison);
             if !wanted {
                 let unknown = self.is_ever_null(&mut plan, &rows, &comparison)?;
                 plan = plan.filter(vec![not(unknown)]);
@@ -92,15 +92,21 @@ impl Decorrelator<'_> {
         match question {
             SubqueryKind::Exists => self.mark(plan, rows, true.into()),
             SubqueryKind::Any(mut comparison) => {
-                let rows = inline_projection(rows, &mut comparison);
+                let rows = self.inline_projection(rows, &mut comparison);
                 let unknown = self.is_ever_null(plan, &rows, &comparison)?;
                 let found = self.mark(plan, rows, comparison)?;
                 Ok(Expr::any([found, Expr::all([unknown, Expr::null(Type::Bool)])]))
             }
             SubqueryKind::Scalar(mut value) => {
-                match inline_projection(rows, &mut value) {
+                let whole = self.whole_total(&rows)?;
+                match self.inline_projection(rows, &mut value) {
                     Plan::Values { columns, rows } if columns.is_empty() && rows.len() == 1 => {}
-                    Plan::Aggregate { input, keys, aggregates, .. } if keys.is_empty() => {
+                    Plan::Aggregate { mut input, keys, aggregates, .. } if keys.is_empty() => {
+                        if let Some(whole) = whole {
+                            let holder = self.builder.column(Type::Bool);
+                            self.builder.whole.holders.insert(holder);
+                            *input = input.join(JoinKind::Mark(holder), whole, Vec::new());
+                        }
                         let (columns, aggregates): (Vec<_>, _) = aggregates.into_iter().unzip();
                         let results = self.summarize(plan, *input, aggregates)?;
                         substitute(&mut value, &columns.into_iter().zip(results).collect());
@@ -112,6 +118,42 @@ impl Decorrelator<'_> {
                     }
                 }
                 Ok(value)
+            }
+        }
+    }
+
+    /// If the rows are those of a total that is computed whole, a copy of that for its side check. The total itself is taken apart.
+    fn whole_total(&mut self, mut rows: &Plan) -> Result<Option<Plan>> {
+        let mut whole = None;
+        while let Plan::Keep { input, .. } | Plan::Sort { input, .. } | Plan::Extend { input, .. } = rows {
+            let outputs = rows.defines().first().and_then(|column| self.builder.whole.outputs.get(column));
+            whole = whole.or(outputs.filter(|outputs| outputs.len() > 1).map(|_| rows));
+            rows = input;
+        }
+        let is_total = matches!(rows, Plan::Aggregate { keys, .. } if keys.is_empty());
+        whole
+            .filter(|_| is_total && self.builder.has_copies_to_spare())
+            .map(|whole| self.builder.copy_plan(whole))
+            .transpose()
+    }
+
+    /// Moves the computations at the top of a plan into an expression over its rows. Those of a query that is computed whole also
+    /// stay, unread, for its side check.
+    fn inline_projection(&self, mut plan: Plan, expr: &mut Expr) -> Plan {
+        let mut staying = vec![];
+        loop {
+            plan = match plan {
+                Plan::Keep { input, .. } | Plan::Sort { input, .. } => *input,
+                Plan::Extend { input, column, value } if size(expr) < MAX_INLINED_NODES => {
+                    if !staying.is_empty() || self.builder.whole.outputs.contains_key(&column) {
+                        staying.push((column, value.clone()));
+                    }
+                    substitute(expr, &BTreeMap::from([(column, value)]));
+                    *input
+                }
+                Plan::Aggregate { ref keys, .. } if keys.is_empty() => return plan,
+                _ if plan == Plan::unit() => return plan,
+                _ => return staying.into_iter().rfold(plan, |rows, (column, value)| rows.extend(column, value)),
             }
         }
     }
@@ -168,19 +210,5 @@ pub(super) fn or_of_no_rows(column: Column, aggregate: &Aggregate) -> Expr {
     match aggregate.fold {
         Fold::Count => Expr::Call { function: Function::Coalesce, args: vec![column.into(), bigint(0)], ty: column.ty },
         _ => column.into(),
-    }
-}
-
-/// Moves the computations at the top of a plan into an expression over its rows.
-fn inline_projection(mut plan: Plan, expr: &mut Expr) -> Plan {
-    loop {
-        plan = match plan {
-            Plan::Keep { input, .. } | Plan::Sort { input, .. } => *input,
-            Plan::Extend { input, column, value } if size(expr) < MAX_INLINED_NODES => {
-                substitute(expr, &BTreeMap::from([(column, value)]));
-                *input
-            }
-            other => return other,
-        }
     }
 }

@@ -1,0 +1,383 @@
+//! Finding the parts of a query that PostgreSQL is sure to compute, and on what that depends.
+//!
+//! Its operators pull their rows, so the search goes down from the top with a [`Demand`]. It takes a *block* at a time: the joins, filters
+//! and values that PostgreSQL plans together. Wherever it cannot tell, it errs towards no check.
+
+use std::collections::HashMap;
+
+use exact::{Column, Columns, Expr, Fold, Function, Result, Value};
+
+use super::WholeParts;
+use super::least_work::check_of;
+use super::needs::{Conditions, conjuncts};
+use super::tests_and_limits::{Test, if_fewer, if_nothing_matches, is_total, passing_over_failures};
+use crate::gate::{is_gate, is_subquery};
+use crate::optimize::{rejects_nulls, substituted};
+use crate::{JoinKind, Plan, SafeColumns, join_keys};
+
+/// A condition is dropped rather than written out any further.
+const CONDITION_PARTS_MAX: usize = 200;
+
+pub(super) struct Part {
+    pub check: Plan,
+    /// PostgreSQL computes it if all these have a row. Each is looked at only if those before it have.
+    pub needs: Vec<Plan>,
+    /// Whether a first try computes it for the answer anyway.
+    pub is_computed: bool,
+}
+
+pub(super) fn parts(plan: &Plan, whole: &WholeParts) -> Result<Vec<Part>> {
+    let has_failing_test = |node: &Plan| Test::at(node).is_some_and(|test| test.can_fail());
+    if whole.outputs.is_empty() && !plan.contains(&has_failing_test) {
+        return Ok(vec![]);
+    }
+    let mut search = Search { whole, read: plan.columns().into_iter().collect(), parts: vec![] };
+    search.block(plan, Demand::default())?;
+    Ok(search.parts)
+}
+
+/// How many of an operator's rows are pulled.
+#[derive(Clone, Default, PartialEq)]
+enum Extent {
+    #[default]
+    All,
+    /// All, to be sorted by this first. PostgreSQL drops a sort by a constant.
+    Sorted(Expr),
+    /// At least the first.
+    First,
+}
+
+/// What is asked of an operator by those above it.
+#[derive(Clone, Default)]
+struct Demand<'p> {
+    extent: Extent,
+    /// The extent holds only if these have a row, since a limit or a search for a match could end sooner.
+    unless_cut_short: Vec<Plan>,
+    /// The count of a limit that stops its input.
+    rows_max: Option<Expr>,
+    is_in_a_subquery: bool,
+    /// Whether some operator above may stop early.
+    is_under_a_limit: bool,
+    conditions: Vec<Expr>,
+    /// What it is joined to.
+    partners: Vec<&'p Plan>,
+    /// What else must have a row: one-time tests, and the rows that ask for a subquery.
+    tests: Vec<Plan>,
+}
+
+impl Demand<'_> {
+    fn replace(&mut self, values: &HashMap<Column, Expr>) {
+        let conditions = std::mem::take(&mut self.conditions).into_iter().map(|it| substituted(it, values));
+        self.conditions = conditions.flat_map(conjuncts).filter(|it| parts_in(it) <= CONDITION_PARTS_MAX).collect();
+        if let Extent::Sorted(key) = &self.extent {
+            let key = substituted(key.clone(), values);
+            self.extent = if parts_in(&key) <= CONDITION_PARTS_MAX { Extent::Sorted(key) } else { Extent::First };
+        }
+    }
+
+    fn stop_early(&mut self) {
+        (self.extent, self.is_under_a_limit) = (Extent::First, true);
+    }
+
+    /// For the input of an operator that takes all its rows before it gives one.
+    fn start_over(&mut self, extent: Extent) {
+        (self.extent, self.unless_cut_short, self.rows_max) = (extent, vec![], None);
+    }
+
+    /// For the right side of a join that searches it for a match. One that is made once, and finds none, reads it all.
+    fn search(&mut self, join: &Plan) {
+        self.stop_early();
+        if let Some(nothing_matches) = if_nothing_matches(join) {
+            (self.extent, self.unless_cut_short) = (Extent::All, vec![passing_over_failures(nothing_matches, false)]);
+        }
+    }
+
+    /// For what is computed only once all the rows before it have been pulled.
+    fn to_the_end(&self) -> Self {
+        let mut all = self.clone();
+        all.tests.append(&mut all.unless_cut_short);
+        all
+    }
+
+    /// Whether all the rows of a part with these columns are pulled.
+    fn takes_all(&self, own: &Columns) -> bool {
+        let Extent::Sorted(key) = &self.extent else { return self.extent == Extent::All };
+        let (conditions, key) = (Conditions::of(&self.conditions), key.columns());
+        // A join may have the order from a partner, and then needs no sort above it.
+        let is_sorted_last =
+            self.partners.is_empty() || (key.is_subset(own) && !key.iter().any(|it| conditions.tie(*it)));
+        is_sorted_last && !key.iter().all(|column| conditions.fix(*column))
+    }
+
+    fn needs(&self) -> Option<Vec<Plan>> {
+        Some([self.tests.clone(), Conditions::of(&self.conditions).needs(&self.partners)?].concat())
+    }
+}
+
+fn parts_in(expr: &Expr) -> usize {
+    1 + expr.args().iter().map(parts_in).sum::<usize>()
+}
+
+/// One of the inputs of a block's joins.
+struct Input<'p> {
+    rows: &'p Plan,
+    /// Unless it is joined as an equal of the others.
+    attached_by: Option<&'p Plan>,
+    /// Whether the block has no row unless it has.
+    is_required: bool,
+}
+
+#[derive(Default)]
+struct Block<'p> {
+    inputs: Vec<Input<'p>>,
+    /// In the order in which they are made.
+    tests: Vec<Test<'p>>,
+}
+
+struct Search<'w> {
+    whole: &'w WholeParts,
+    /// The columns that the operators so far need.
+    read: Columns,
+    parts: Vec<Part>,
+}
+
+impl<'w> Search<'w> {
+    fn block<'p>(&mut self, plan: &'p Plan, mut demand: Demand<'p>) -> Result<()> {
+        let mut block = Block::default();
+        self.gather(plan, &mut demand, &mut block);
+        for test in &block.tests {
+            if test.can_fail() {
+                let mut own = demand.clone();
+                // A search that finds a match may end before the row that fails.
+                let searches = test.0.iter().filter_map(|node| if_nothing_matches(node)).filter(Plan::can_fail);
+                own.tests.extend(searches.map(|search| passing_over_failures(search, false)));
+                // The gates of its guards ask for a row even in a first try.
+                let is_computed = !test.alone(0).contains(&is_gate);
+                self.note(check_of(&test.alone(0), &[])?, &own, is_computed);
+            }
+            for (place, join) in test.0.iter().enumerate().filter(|(_, node)| !is_gate(node)) {
+                let Plan::Join { right, .. } = join else { continue };
+                let mut own = demand.clone();
+                own.tests
+                    .extend((place + 1 < test.0.len()).then(|| passing_over_failures(test.alone(place + 1), false)));
+                own.is_in_a_subquery = true;
+                own.search(join);
+                self.block(right, own)?;
+            }
+            demand.tests.push(passing_over_failures(test.alone(0), false));
+        }
+        for input in &block.inputs {
+            let mut own = demand.clone();
+            let others = block.inputs.iter().filter(|other| other.is_required && !std::ptr::eq(*other, input));
+            own.partners.extend(others.map(|other| other.rows));
+            let Some(join @ Plan::Join { kind, left, right, on }) = input.attached_by else {
+                self.input(input.rows, own)?;
+                continue;
+            };
+            own.conditions.extend(on.iter().cloned().flat_map(conjuncts));
+            if is_subquery(*kind, right) {
+                own.tests.push(Plan::clone(left));
+                own.is_in_a_subquery = true;
+            }
+            // Only a join on a key hashes all its rows, and does not stop at the first match.
+            let is_hashed = !matches!(kind, JoinKind::Mark(_)) && !join_keys(on, &left.columns()).0.is_empty();
+            if kind.is_existence_test() && !is_hashed && !self.holds_a_whole_part(join) {
+                own.search(join);
+            }
+            self.block(right, own)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a block apart, and adds its conditions to the demand.
+    fn gather<'p>(&mut self, plan: &'p Plan, demand: &mut Demand<'p>, block: &mut Block<'p>) {
+        if let Some(test) = Test::at(plan) {
+            test.0.iter().for_each(|node| node.add_reads(&mut self.read));
+            self.gather(test.input(), demand, block);
+            return block.tests.push(test);
+        }
+        match plan {
+            Plan::Keep { input, .. } => self.gather(input, demand, block),
+            Plan::Extend { input, column, value } if !self.whole.outputs.contains_key(column) => {
+                if self.read.contains(column) {
+                    self.read.extend(value.columns());
+                    demand.replace(&HashMap::from([(*column, value.clone())]));
+                }
+                self.gather(input, demand, block);
+            }
+            Plan::Filter { input, conditions } => {
+                plan.add_reads(&mut self.read);
+                demand.conditions.extend(conditions.iter().cloned().flat_map(conjuncts));
+                self.gather(input, demand, block);
+            }
+            Plan::Join { kind, left, right, on } => {
+                let is_never_padded =
+                    |side: &Plan| demand.conditions.iter().any(|it| rejects_nulls(it, &side.columns()));
+                let is_inner = match kind {
+                    JoinKind::Inner => !is_total(right),
+                    JoinKind::Left => !is_subquery(*kind, right) && is_never_padded(right),
+                    JoinKind::Full => is_never_padded(left) || is_never_padded(right),
+                    _ => false,
+                };
+                if *kind == JoinKind::Full && !is_inner {
+                    return block.inputs.push(Input { rows: plan, attached_by: None, is_required: true });
+                } else if !is_inner && self.may_be_left_out(plan) {
+                    return self.gather(left, demand, block);
+                }
+                plan.add_reads(&mut self.read);
+                if is_inner || matches!(kind, JoinKind::Semi | JoinKind::Anti) {
+                    demand.conditions.extend(on.iter().cloned().flat_map(conjuncts));
+                }
+                self.gather(left, demand, block);
+                if is_inner {
+                    return self.gather(right, demand, block);
+                }
+                if *kind == JoinKind::Semi {
+                    // PostgreSQL pulls such a subquery up, with its one-time tests.
+                    let mut own = Block::default();
+                    Search { read: right.columns().into_iter().collect(), parts: vec![], ..*self }.gather(
+                        right,
+                        &mut Demand::default(),
+                        &mut own,
+                    );
+                    block.tests.extend(own.tests);
+                }
+                // To ask whether it has a row must not raise an error that no row asks for.
+                let is_required = *kind == JoinKind::Semi && !right.can_fail();
+                block.inputs.push(Input { rows: right, attached_by: Some(plan), is_required });
+            }
+            _ => block.inputs.push(Input { rows: plan, attached_by: None, is_required: true }),
+        }
+    }
+
+    /// Whether the join is only there to hold such a part, which the answer has in another form.
+    fn holds_a_whole_part(&self, join: &Plan) -> bool {
+        matches!(join, Plan::Join { kind: JoinKind::Mark(mark), .. } if self.whole.holders.contains(mark))
+    }
+
+    /// Whether nothing reads what the join adds, and PostgreSQL may know that it repeats no row.
+    fn may_be_left_out(&self, join: &Plan) -> bool {
+        let Plan::Join { kind, right, .. } = join else { return false };
+        match kind {
+            JoinKind::Semi | JoinKind::Anti => false,
+            JoinKind::Mark(mark) => !self.read.contains(mark) && !self.holds_a_whole_part(join),
+            _ => {
+                let mut top = &**right;
+                while let Plan::Keep { input, .. }
+                | Plan::Extend { input, .. }
+                | Plan::Filter { input, .. }
+                | Plan::Sort { input, .. }
+                | Plan::Limit { input, .. } = top
+                {
+                    top = input;
+                }
+                matches!(top, Plan::Aggregate { .. } | Plan::Window { .. })
+                    && right.columns().iter().all(|column| !self.read.contains(column))
+            }
+        }
+    }
+
+    /// Goes on below an operator that ends a block.
+    fn input<'p>(&mut self, plan: &'p Plan, mut demand: Demand<'p>) -> Result<()> {
+        if let Some(outputs) = plan.defines().iter().find_map(|column| self.whole.outputs.get(column)) {
+            self.whole_part(plan, outputs, demand.clone())?;
+            self.read.extend(outputs);
+        }
+        match plan {
+            Plan::Union { inputs, columns } => {
+                // A later branch is begun only once those before it have ended.
+                let begun = if demand.extent == Extent::First { 1 } else { inputs.len() };
+                for (place, input) in inputs.iter().enumerate().take(begun) {
+                    let mut own = if place == 0 { demand.clone() } else { demand.to_the_end() };
+                    let names = Vec::from_iter(columns.iter().copied().zip(input.columns()));
+                    self.read
+                        .extend(Vec::from_iter(names.iter().filter(|it| self.read.contains(&it.0)).map(|it| it.1)));
+                    own.replace(&names.into_iter().map(|(outer, own)| (outer, own.into())).collect());
+                    self.block(input, own)?;
+                }
+                return Ok(());
+            }
+            Plan::Aggregate { keys, aggregates, .. } => {
+                let read = Vec::from_iter(aggregates.iter().filter(|(column, _)| self.read.contains(column)));
+                self.read.extend(keys.iter().copied().chain(read.iter().flat_map(|(_, it)| it.argument.columns())));
+                if keys.is_empty() || aggregates.iter().any(|(_, it)| matches!(it.fold, Fold::Count | Fold::Sum)) {
+                    demand.start_over(Extent::All);
+                } else if demand.is_under_a_limit && (demand.is_in_a_subquery || !demand.partners.is_empty()) {
+                    // It may be a `DISTINCT` that is dropped, or the outer rows that a subquery is computed for.
+                    demand.stop_early();
+                } else if demand.is_under_a_limit {
+                    demand.start_over(Extent::Sorted(keys[0].into()));
+                }
+                // Of equal keys, one is shown.
+                let shown = aggregates.iter().filter(|(_, it)| it.fold == Fold::Min && it.ty.has_synonyms());
+                demand.replace(&shown.map(|(column, it)| (*column, it.argument.clone())).collect());
+            }
+            Plan::Limit { count: Expr::Literal(Value::Null, _), .. } => {}
+            Plan::Limit { input, count, .. } => {
+                let is_zero = Expr::call(Function::Same, vec![count.clone(), Expr::integer(0)])?;
+                demand.conditions.extend(conjuncts(Expr::call(Function::Not, vec![is_zero])?.simplify()?));
+                demand.is_under_a_limit = true;
+                match &**input {
+                    Plan::Sort { keys, .. } if !self.whole.has_unsorted_limit => {
+                        demand.start_over(Extent::Sorted(keys[0].column.into()))
+                    }
+                    Plan::Sort { input, .. } => demand.unless_cut_short.push(if_fewer(input, count)?),
+                    _ => {
+                        demand.unless_cut_short.push(if_fewer(input, count)?);
+                        demand.rows_max = Some(count.clone());
+                    }
+                }
+            }
+            Plan::Window { window, .. } => {
+                plan.add_reads(&mut self.read);
+                // A condition on a row's number ends the run.
+                let is_tested = |column: &Column| demand.conditions.iter().any(|it| it.columns().contains(column));
+                if window.partition.is_empty() && plan.defines().iter().any(is_tested) {
+                    demand.stop_early();
+                }
+            }
+            _ => plan.add_reads(&mut self.read),
+        }
+        plan.each_input().try_for_each(|input| self.block(input, demand.clone()))
+    }
+
+    fn whole_part(&mut self, plan: &Plan, outputs: &[Column], mut demand: Demand) -> Result<()> {
+        let columns = Columns::from_iter(plan.columns());
+        let outputs = Vec::from_iter(outputs.iter().copied().filter(|column| columns.contains(column)));
+        let safe = SafeColumns::of(plan);
+        let is_read = outputs.iter().all(|column| self.read.contains(column) || !safe.can_fail(&(*column).into()));
+        let is_computed = if let Plan::Aggregate { keys, aggregates, .. } = plan {
+            let shown = aggregates.iter().filter(|(_, it)| it.fold == Fold::Min && it.ty.has_synonyms());
+            // It is a subquery's groups. PostgreSQL tests a condition on their keys first.
+            if Conditions::of(&demand.conditions).narrow(&keys.iter().copied().chain(shown.map(|it| it.0)).collect()) {
+                return Ok(());
+            }
+            is_read
+        } else if demand.takes_all(&columns) {
+            demand = demand.to_the_end();
+            let is_tested = demand.conditions.iter().any(|condition| !condition.columns().is_disjoint(&columns));
+            // If the limit gets to the end of a part that nothing narrows, that has no more rows. So a glance at it stays cheap.
+            if let Some(count) =
+                demand.rows_max.clone().filter(|_| !is_tested && demand.partners.is_empty() && !demand.is_in_a_subquery)
+            {
+                let first = Plan::Limit { input: Box::new(plan.clone()), offset: Expr::null(count.ty()), count };
+                self.note(check_of(&first, &outputs)?, &demand, false);
+                return Ok(());
+            }
+            is_read && !is_tested && !demand.is_under_a_limit
+        } else {
+            return Ok(());
+        };
+        self.note(check_of(plan, &outputs)?, &demand, is_computed);
+        Ok(())
+    }
+
+    fn note(&mut self, check: Option<Plan>, demand: &Demand, is_computed: bool) {
+        let is_ruled_out = demand.conditions.iter().any(|condition| condition.literal().is_some());
+        if let Some(check) = check.filter(|_| !is_ruled_out)
+            && let Some(needs) = demand.needs()
+        {
+            self.parts.push(Part { check, needs, is_computed });
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! One-time tests, searches for a match and limits, as plans that tell how far PostgreSQL gets.
+
+use exact::{Aggregate, Columns, Expr, Function, Result, Type};
+
+use crate::gate::{is_gate, is_subquery};
+use crate::one_time::length_of_test;
+use crate::{Fresh, JoinKind, Plan, prune};
+
+/// The operators of a one-time test, from the top.
+pub(super) struct Test<'p>(pub Vec<&'p Plan>);
+
+impl<'p> Test<'p> {
+    pub fn at(top: &'p Plan) -> Option<Test<'p>> {
+        let below = std::iter::successors(Some(top), |node| node.each_input().next());
+        let test = Test(below.take(length_of_test(top)?).collect());
+        // Groups in `FROM` look like a subquery's.
+        let joins_groups = |node: &&Plan| match node {
+            Plan::Join { kind, right, .. } => {
+                !kind.is_existence_test() && !(*kind == JoinKind::Inner && is_total(right))
+            }
+            _ => false,
+        };
+        // An `IN` in `HAVING` is tested for each group.
+        let compares = |node: &&Plan| matches!(node, Plan::Join { on, .. } if !on.is_empty());
+        let mut rows = std::iter::successors(Some(test.input()), |node| node.each_input().next());
+        let source = rows.find(|node| !matches!(node, Plan::Filter { .. } | Plan::Extend { .. } | Plan::Join { .. }));
+        let is_for_groups = test.0.iter().any(compares) && matches!(source, Some(Plan::Aggregate { .. }));
+        (!test.0.iter().any(joins_groups) && !is_for_groups).then_some(test)
+    }
+
+    pub fn input(&self) -> &'p Plan {
+        self.0[self.0.len() - 1].inputs()[0]
+    }
+
+    fn has_subquery(&self) -> bool {
+        self.0.iter().any(|node| matches!(node, Plan::Join { .. }) && !is_gate(node))
+    }
+
+    pub fn can_fail(&self) -> bool {
+        self.has_subquery() && self.alone(0).can_fail()
+    }
+
+    /// Its operators but the first so many, over one row.
+    pub fn alone(&self, skipped: usize) -> Plan {
+        self.0[skipped..].iter().rfold(Plan::unit(), |rows, node| match node {
+            Plan::Join { kind, right, on, .. } => rows.join(*kind, with_gates_over_one_row(right), on.clone()),
+            _ => rows.filter(node.exprs().into_iter().cloned().collect()),
+        })
+    }
+}
+
+/// The plan with NULL for each value that fails where a search or a limit may have ended before. All of it may if it `is_searched`.
+pub(super) fn passing_over_failures(mut test: Plan, is_searched: bool) -> Plan {
+    fn descend(plan: &mut Plan, is_searched: bool) {
+        let is_search = matches!(plan, Plan::Join { kind, .. } if kind.is_existence_test());
+        // These take all their rows before they give one.
+        let is_searched =
+            is_searched && !matches!(plan, Plan::Aggregate { .. } | Plan::Sort { .. } | Plan::Window { .. });
+        for value in plan.exprs_mut().into_iter().filter(|value| (is_searched || is_search) && value.can_fail()) {
+            let fails = Expr::Call { function: Function::Fails, args: vec![value.clone()], ty: Type::Bool };
+            let ty = value.ty();
+            *value = Expr::Call { function: Function::Case, args: vec![fails, Expr::null(ty), value.clone()], ty };
+        }
+        for (place, input) in plan.inputs_mut().into_iter().enumerate() {
+            descend(input, is_searched || (is_search && place == 1));
+        }
+    }
+    descend(&mut test, is_searched);
+    test
+}
+
+pub(super) fn is_total(plan: &Plan) -> bool {
+    matches!(plan, Plan::Aggregate { keys, .. } if keys.is_empty())
+}
+
+/// A test's subquery. The gate that a guard such as `OR` has given it asks for an outer row, and is made to ask only the guard.
+fn with_gates_over_one_row(subquery: &Plan) -> Plan {
+    let mut subquery = subquery.clone();
+    subquery.walk_mut(&mut |node| {
+        if !is_gate(node) {
+            return;
+        }
+        let (mut gate, mut is_below_the_total) = (node.inputs()[1].clone(), false);
+        let (mut rows, mut read) = (&mut gate, Columns::new());
+        loop {
+            let is_of_the_guard = match &*rows {
+                Plan::Join { kind, right, .. } if is_subquery(*kind, right) => {
+                    rows.defines().iter().chain(&right.columns()).any(|column| read.contains(column))
+                }
+                _ => false,
+            };
+            if is_below_the_total && !is_of_the_guard {
+                break;
+            }
+            is_below_the_total |= is_total(rows);
+            rows.add_reads(&mut read);
+            let Some(input) = rows.inputs_mut().into_iter().next() else { return };
+            rows = input;
+        }
+        *rows = Plan::unit();
+        if !read.is_empty() && gate.check().is_ok() {
+            *node.inputs_mut().remove(1) = gate;
+        }
+    });
+    subquery
+}
+
+/// For a join that searches its right side once for all rows: a plan with a row if nothing matches.
+pub(super) fn if_nothing_matches(join: &Plan) -> Option<Plan> {
+    let Plan::Join { kind, right, on, .. } = join else { return None };
+    let own = Columns::from_iter(right.columns());
+    let is_made_once = kind.is_existence_test() && !is_gate(join) && on.iter().all(|it| it.columns().is_subset(&own));
+    is_made_once.then(|| Plan::unit().join(JoinKind::Anti, with_gates_over_one_row(right), on.clone()))
+}
+
+/// A plan with a row if a limit of this `count` gets to the end of these rows.
+pub(super) fn if_fewer(rows: &Plan, count: &Expr) -> Result<Plan> {
+    let found = Fresh::after([rows]).column(Type::Int8);
+    let rows = passing_over_failures(prune(rows.clone().keep(vec![])), true);
+    let reaches_it = Expr::call(Function::GreaterOrEqual, vec![found.into(), count.clone()])?;
+    let falls_short = Expr::call(Function::Not, vec![Expr::call(Function::Same, vec![reaches_it, true.into()])?])?;
+    Ok(rows.aggregate(vec![], vec![(found, Aggregate::count_rows())]).filter(vec![falls_short]))
+}

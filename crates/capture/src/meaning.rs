@@ -1,0 +1,130 @@
+//! Whether a capture still stands for its text: whether that is bound today to the plan which it has.
+//!
+//! Two things can part them. Another version may bind the text otherwise, which a migration asks [`is_kept_form`]. And the
+//! views that it names may be others by now, which [`has_its_views`] tells.
+//!
+//! Both sides are bound with the capture's own clock and arguments, and over its tables under the names that it has for them. Those are
+//! found by their ids, so no rename shows, and a name that has passed to another table or column does.
+
+use std::collections::{BTreeSet, HashMap};
+
+use algebra::{Fresh, Plan};
+use exact::{Column, Expr, Function, Result};
+use language::{CreateCapture, Relations};
+use tables::{Origin, Transaction};
+
+use crate::build::OwnTables;
+use crate::stored::binder_of;
+
+/// What is left of a plan without its unread columns and the numbers of the others.
+pub fn plain_form(plan: Plan) -> Plan {
+    algebra::prune(plan).renumbered(&mut Fresh::default())
+}
+
+/// The same, also without what decides only whether it fails or which of equal values it shows. Versions differ in that.
+pub fn form_of_its_rows(plan: Plan) -> Plan {
+    let (mut plan, mut spelled) = (plan.without_side_checks(), vec![]);
+    drop_idle_sorts(&mut plan, true);
+    // A value that is folded as a text is folded as itself, and so are the columns that carry it.
+    plan.walk(&mut |node| {
+        let exprs = node.exprs();
+        for (column, value) in node.defines().into_iter().zip(exprs).filter(|_| !matches!(node, Plan::Window { .. })) {
+            if let Expr::Call { function: Function::Spelled, args, .. } = value {
+                spelled.push((column, args[0].ty()));
+            }
+        }
+    });
+    plan.walk_mut(&mut |node| {
+        let Plan::Window { window, .. } = node else { return };
+        for (column, call) in &mut window.calls {
+            if let Some(&(_, ty)) = spelled.iter().find(|(own, _)| call.arguments.first() == Some(&(*own).into())) {
+                call.ty = ty;
+                spelled.push((*column, ty));
+            }
+        }
+    });
+    let retyped = HashMap::<_, _>::from_iter(spelled.iter().map(|&(column, ty)| (column, Column { ty, ..column })));
+    let unspelled = HashMap::<_, _>::from_iter(
+        retyped.iter().flat_map(|(text, own)| Some((Expr::from(*text).unspelled(own.ty).ok()?, *text))),
+    );
+    plan.walk_mut(&mut |node| {
+        for expr in node.exprs_mut() {
+            expr.replace(&mut |part| match part {
+                Expr::Call { function: Function::Spelled, args, .. } => Some(args[0].clone()),
+                _ => unspelled.get(part).map(|text| Expr::from(*text)),
+            });
+        }
+        if let Plan::Aggregate { aggregates, .. } = node {
+            aggregates.iter_mut().for_each(|(column, it)| it.ty = retyped.get(column).map_or(it.ty, |own| own.ty));
+        }
+    });
+    plan.rename(&retyped);
+    plain_form(algebra::without_aliases(algebra::prune(plan)))
+}
+
+fn drop_idle_sorts(plan: &mut Plan, does_order_show: bool) {
+    let shows_below = match plan {
+        Plan::Sort { input, .. } if !does_order_show => {
+            *plan = input.take();
+            return drop_idle_sorts(plan, false);
+        }
+        Plan::Limit { .. } => true,
+        _ => does_order_show && matches!(plan, Plan::Keep { .. } | Plan::Extend { .. }),
+    };
+    plan.inputs_mut().into_iter().for_each(|input| drop_idle_sorts(input, shows_below));
+}
+
+/// Whether a capture whose query is `bound` so could have kept this plan. It has gates if it failed without.
+pub fn is_kept_form(kept: &Plan, bound: &Plan) -> bool {
+    let plain = |mut plan: Plan| {
+        plan.walk_mut(&mut |node| {
+            // Any order of peers is right if it leaves no tie.
+            if let Plan::Window { window, .. } = node {
+                window.tie_breakers.clear();
+            }
+        });
+        // Where a version puts its gates changes no row.
+        form_of_its_rows(plan.without_side_checks().without_gates())
+    };
+    kept == bound || {
+        let kept = plain(kept.clone());
+        kept == plain(bound.clone()) || bound.clone().gated().is_ok_and(|gated| kept == plain(gated))
+    }
+}
+
+/// Whether the capture's definition, over the views of today, comes to the query that it has.
+pub(crate) async fn has_its_views(transaction: &Transaction, origin: &Origin) -> Result<bool> {
+    if origin.definition == origin.over_tables {
+        return Ok(true);
+    }
+    let own = BTreeSet::from_iter(origin.tables.iter().map(|table| table.name.clone()));
+    if CreateCapture::parse(&origin.definition)?.relations().is_subset(&own) {
+        return Ok(true);
+    }
+    let comparing = async {
+        let tables = OwnTables::of(transaction, origin).await?;
+        let over = Vec::from_iter(tables.scope.stored.values().map(|found| found.entry.clone()));
+        let over_todays_views =
+            async |text: String| transaction.write_out_views_over(&text, &over, origin.dates).await.map(|it| it.text);
+        let (kept, today) =
+            (tables.narrowed(&origin.over_tables)?, over_todays_views(tables.narrowed(&origin.definition)?).await?);
+        if kept == today {
+            return Ok(true);
+        }
+        let kept = query_of(&kept, &tables.scope, origin)?;
+        let is_kept = |text: &str| query_of(text, &tables.scope, origin).is_ok_and(|today| today == kept);
+        Ok(is_kept(&today) || is_kept(&over_todays_views(tables.narrowed_to(&origin.definition, &kept.0)?).await?))
+    };
+    // What cannot be bound is not the query that was captured.
+    comparing.await.or_else(|error: exact::Error| if is_of_the_text(&error) { Ok(false) } else { Err(error) })
+}
+
+fn query_of(text: &str, tables: &dyn Relations, origin: &Origin) -> Result<(Plan, Vec<language::Field>)> {
+    let query = binder_of(origin, tables).capture(&CreateCapture::parse(text)?)?.query;
+    Ok((plain_form(query.plan), query.fields))
+}
+
+/// Whether it would come again, as that of an unreachable node or a cancelled statement need not.
+fn is_of_the_text(error: &exact::Error) -> bool {
+    error.code == tables::UNREADABLE || ["0A", "21", "22", "3F", "42", "54", "55"].contains(&&error.code.as_str()[..2])
+}

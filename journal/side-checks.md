@@ -1,0 +1,45 @@
+# Side checks: errors that no row needs
+
+## The problem
+
+PostgreSQL computes all of a materialised `WITH` query, and a one-time test before any row. We gave rows where it fails. [Two fixes](where-we-stop-following-postgresql.md) had been taken back: one failed where PostgreSQL answers,
+and the other, a fence, took a capture from 21 terms to 100,011 and a join out of memory.
+
+## What was chosen
+
+The answer keeps its plan. Beside it stands a count of what can fail, which gives no row (`algebra/src/side_checks/`). It is part of the plan, so queries, captures, scenarios, refreshes and `WHY NOT` have it without knowing.
+Whether PostgreSQL gets to the part is asked only after an error, in the second try that gates already had.
+
+A list of 170 statements was run here and on PostgreSQL 15, each also as a capture. It has only doubtful shapes.
+
+| Step | Miss an error | Newly fail where PostgreSQL answers |
+|---|--:|--:|
+| Checks only where every row is pulled | 22 | 0 |
+| Also under a limit that is not reached, a search without a match, a total in a subquery, and the clock | 8 | 0 |
+
+*Wrong guesses.* The second row had no false error, but the older golden scripts showed eleven. Eight were contradictions written with `NOT`, one a total in `FROM` that looked like a test, one an `IN` in `HAVING`,
+and one a sort that a join had made needless. A search that finds a match may end before the row that fails, so its check is due only if nothing matches once failures are passed over.
+
+## What a capture pays
+
+Terms for 100,000 calls and 10 plans.
+
+| The check | 0.5 | With it |
+|---|--:|--:|
+| `id / seconds`, which no class reaches | 30 | 30 |
+| `seconds * rate` in integers, under `UPDATE plans SET rate` | 26 | 36 |
+| `id / div`, under `UPDATE plans SET div`, counted as written | 30 | 100,032 |
+| The same, with the dividend cut down to NULL, the least integer or 0 | 30 | 40 |
+
+Any other failing function of a fixed and a changing value keeps a term for each fixed one.
+
+A capture of 0.5 has no checks in its terms. Its rows are right, so it is not put in doubt. Reruns take today's plan, and the next refresh starts afresh.
+
+## What a query pays
+
+One more pass over what can fail, beneath the groups and sorts that cannot. A mean cannot. Under a `LIMIT` with no condition, the check reads no more rows than the limit. With a condition it reads them all, though the answer may stop early.
+
+## The clock
+
+`current_date` is bound as a literal, so `CASE WHEN current_date > … THEN 1 ELSE 1/0 END` lost its failing branch. To hold the clock in every plan would change the stored ones.
+So a statement with a stable value is bound a second time with it held, only for the errors (`language/src/bind/stable.rs`).
