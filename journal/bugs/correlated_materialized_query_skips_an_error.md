@@ -11,7 +11,7 @@ Found by: a developer (a model)
 | A materialised `WITH` query that reads a row of an outer query | Once it is decorrelated, it is computed for rows that no outer row asks for, and a check would fail on those. |
 | Two grouped sides of a join that both have no rows and a failing one-time test | Each is checked only if the other has a row. PostgreSQL begins with one of them. |
 | A subquery among the members of an `IN`, after one that matches | PostgreSQL computes the whole list. To follow would change the plans that captures have stored. |
-| A one-time test over no rows, in a scenario of a capture that cannot be rerun | Its terms have only the checks of a first try. |
+| A one-time test over no rows, in a scenario that is answered from terms | Its check waits for a second try, and the first need not compute a test that no row meets. |
 
 Where PostgreSQL fails in some plans only, as when a query is joined to no rows, we give the rows.
 
