@@ -148,6 +148,7 @@ impl Service {
             return Ok(());
         };
         let Some((via, _)) = rest.split_once(' ') else { return Ok(()) };
+        ensure!(self.nodes.len() < 5, "five nodes or more have asked for an operator:\n{}", self.log_tail());
         let command = &self.nodes[0].command;
         let program = command.iter().take_while(|word| *word != "node").last().context("a command has no program")?;
         let credentials = command.iter().skip_while(|word| *word != "--credentials").take(2);

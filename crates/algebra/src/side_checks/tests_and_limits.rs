@@ -16,7 +16,7 @@ impl<'p> Test<'p> {
         // Groups in `FROM` look like a subquery's.
         let joins_groups = |node: &&Plan| match node {
             Plan::Join { kind, right, .. } => {
-                !kind.is_existence_test() && !(*kind == JoinKind::Inner && is_total(right))
+                !(kind.is_existence_test() || (*kind == JoinKind::Inner && is_total(right)))
             }
             _ => false,
         };

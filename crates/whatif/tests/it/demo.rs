@@ -34,6 +34,7 @@ fn the_demo_shows_its_answers_keeps_serving_and_keeps_what_was_added() {
     let (shown, after_adding) = demo(&flags, &format!("INSERT INTO calls SELECT * FROM calls LIMIT 1; {count}"));
     assert_eq!(after_adding.as_deref(), Some("100001"));
     assert_eq!(demo(&flags, &count).1, after_adding);
+    assert_eq!(demo(&flags[..2], &count).1.as_deref(), Some("100000"));
     assert_eq!(shown.iter().filter(|line| line.contains("digit for digit")).count(), 3);
     assert!(shown.iter().any(|line| line.contains("[\"c.billable\"]")));
 }

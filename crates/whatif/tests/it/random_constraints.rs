@@ -164,10 +164,15 @@ struct Pair {
 
 impl Pair {
     fn agree(&mut self, kind: &'static str, ours: &Outcome, theirs: &Outcome, is_exact: bool) -> Result<()> {
+        // After a change of type only the constraint's name may differ.
+        let said = |failure: &bench::Failure| match failure.message.split_once(" constraint \"") {
+            Some((before, _)) if self.is_retyped => before.to_owned(),
+            _ => failure.message.clone(),
+        };
         let agree = match (ours, theirs) {
             (Ok(ours), Ok(theirs)) => ours.rows.iter().sorted().eq(theirs.rows.iter().sorted()),
             (Err(ours), Err(theirs)) if is_exact && theirs.code != "23502" => {
-                ours.code == theirs.code && (self.is_retyped || ours.message == theirs.message)
+                ours.code == theirs.code && said(ours) == said(theirs)
             }
             (Err(ours), Err(theirs)) => ours.class() == theirs.class(),
             _ => false,

@@ -17,7 +17,8 @@ fn company(names: [&str; 3], southern_fees: [u32; 2]) -> (Service, Connection) {
         "CREATE TABLE people (id integer, name text, region text, fee integer);
          INSERT INTO people VALUES (1, '{a}', 'north', 10), (2, '{b}', 'south', {one}), (3, '{c}', 'south', {other});
          CREATE VIEW north AS SELECT id, fee FROM people WHERE region = 'north';
-         CREATE CAPTURE fees AS SELECT region, sum(fee) AS fee FROM people GROUP BY 1 ALLOW (ALL; DELETE FROM people BY (region));
+         CREATE CAPTURE fees AS SELECT region, sum(fee) AS fee FROM people GROUP BY 1 
+           ALLOW (ALL; DELETE FROM people BY (region); UPDATE people SET fee, region BY (region));
          CREATE CAPTURE lent AS SELECT region, sum(fee) AS fee FROM people GROUP BY 1 ALLOW (ALL);
          CREATE VIEW total AS SELECT sum(fee) AS fee FROM lent;
          CREATE USER ann PASSWORD 'x'; GRANT SELECT ON north, total, fees TO ann; GRANT INSERT ON people TO ann"
