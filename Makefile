@@ -13,7 +13,7 @@ REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requiremen
 CLIENT_REQUIREMENTS := $(foreach name,drivers dbt lakes superset,target/$(name)/requirements.txt)
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build dist demo quick test superset promises bugs speed lint build-tools test-tools
+.PHONY: build dist demo quick test unit-tests outside-tests superset promises bugs speed lint build-tools test-tools
 
 build: build-tools
 	@scripts/install etcd
@@ -34,9 +34,18 @@ quick: build-tools test-tools
 	cargo test --locked --workspace --test it -- $(T)
 
 test: build test-tools
-	WHATIF_OPTIMISED=$(abspath $(WHATIF)) cargo test --locked --workspace --no-fail-fast
+	cargo test --locked --workspace --no-run
+	$(MAKE) --jobs 2 --keep-going --output-sync unit-tests outside-tests
 	$(MAKE) promises
 	$(MAKE) bugs
+
+# Cargo runs one test program at a time, and most end in a few long tests.
+unit-tests:
+	cargo test --locked --workspace --no-fail-fast --lib --bins
+	cargo test --locked --workspace --doc
+
+outside-tests:
+	WHATIF_OPTIMISED=$(abspath $(WHATIF)) cargo test --locked --workspace --no-fail-fast --test '*'
 
 # Superset takes minutes to install, so `test` leaves it out.
 superset: build-tools target/superset/requirements.txt

@@ -29,3 +29,8 @@ Tables and columns are found by their ids and given the names that the capture h
 They are now rounded down, and were rounded to the nearest. No record has a column's unit. To doubt every capture of a lake's timestamps would have doubted the sound ones, which are most.
 So the migration reads the footers of the pinned files, once for each snapshot, and doubts a capture only if its plan or a class reads a column that has nanoseconds, or if the lake does not tell.
 A pin's lower bounds of timestamps go down by a microsecond whatever the unit, so a rerun skips no file wrongly and still skips the others.
+
+## A hash that had the format in it
+
+The frozen folders of 0.5 showed that raising the format made every capture's first refresh start afresh. A capture keeps a hash of each pinned table's list of files, and the hashed bytes began with the format's number.
+Such hashes now come from `format::encode_for_hash`, which stays as it was in format 3.

@@ -81,3 +81,32 @@ A second reader (a model) who wrote none of these read them. It ran only what is
 | The patterns of `promises/planted/run` | Eight are narrower, and each bug has a control. | Stricter on the bug: each pattern matches a part of what the old one did. A little weaker on the control, which is searched for the same pattern. One that breaks P81 or P86 no longer leaves a bug unproved, so read the controls' verdicts. 0.4 had no control. |
 | `lease-from-the-answer.patch`, the only patch changed since 0.4 | Its context | It plants the same bug. All 18 patches were tried, and apply. [The check can miss this one](bugs/check_misses_a_planted_lease.md). |
 | The fuzzer's judge of `WHY NOT` | It pins the operators in a pin's subqueries, and in the `WITH` queries that those read. | It follows the manual, and now reports an explanation that relaxes such an operator. It goes by text, so it also pins an outer `a = 1` beside a pinned `a = 10`. There it would report a right explanation, and pass its absence. Seed 771400095 was run, and passes, but it now asks no question, so it shows nothing of the product. The next 150 seeds judged 1,660 answers, and found no difference. |
+
+## From 4a2a38dc to bc79b7bd, and format 4
+
+A second reader (a model) who wrote none of these read them, and ran nothing. It read the change to format 4 before that was merged. The weakest come first.
+
+| Check | What changed | Verdict |
+|---|---|---|
+| `secrets.rs` | Nothing, but its capture lets a grantee update only by `ALL`, which now lets her change nothing. | **Weaker.** All its `UPDATE`s of `people` are now refused whatever they pick by, so a leak through an admitted one passes. Repair: add `UPDATE people SET fee, region` to the lines of `fees`. |
+| `bench::Service` | `connect` and `wait_until_listening` give `cluster recover` when a log asks for it, for any number of nodes. | Right for four nodes or fewer. **Weaker for five or more:** a power cut that wrongly asks for an operator in those words is mended unseen, against P46. Repair: `attend` fails there, unless the test has allowed it. |
+| `random_constraints.rs`, moved keys | No row moves to a key that another leaves. | Justified, as PostgreSQL's outcome depends on its pages. But **no test holds the manual's rule** that a key is checked when its statement ends. Repair: golden cases of `SET id = id + 1` and of a swap, in a write and in a scenario, also on a parent. |
+| The same, after a change of type | Only codes are compared. | The reason holds, but **the excuse is too wide:** it lasts to the seed's end, and covers every table and message, so a wrong name passes. Repair: excuse only two messages of one code that name different constraints, both of which PostgreSQL lists, and keep the rest exact. |
+| `simulation/keeping.rs`, two deleted tests | They went with the purge that freed files. | Right for the purge, and the two that stay are stricter. **A little weaker:** nothing now keeps more names for a silent voter than a heartbeat lists. Repair: keep that test without its purges. |
+| `cold_starts.rs`, old images | A user for an inserted row (fcbe7bcb) | Justified, as all copies of a file may be on the images. **A little weaker than the script:** once the others return, any count passes. Repair: insert into a second table too, and demand both rows or an error. |
+| `giving_a_side_up_loses_files…` | A purge on the cut side may give `WI004`. | It follows the rule, and the verdict is as before. **It allows what it should demand,** so a purge that claims success passes. Repair: demand `WI004` for `PURGE TABLE t`. |
+| `rerun_shows_either_of_two_equal_values` | `equal_values.slt` took its place. | **A little narrower:** one node for three, and no key of `0` and `-0`. Repair: ask that key of a capture on three nodes. |
+| `demo.rs` | It runs twice with `--data`. | Stricter on a restart. **The demo without `--data` is no longer run.** Repair: one more call. |
+| `make test` | The Rust tests run on the incremental profile, but for campaigns of the fuzzer that have seed 16. | Stricter on overflows and assertions, and no limit or seed has changed. **The shipped build meets fewer tests:** only those campaigns, the promises and the scripts of bugs. Repair: run the Rust tests with `--release` before a release. |
+| `health_counts_a_rotten_copy` | A period of 10 s | It follows the rule. It would also pass if sound copies expired, since it has no control. The store's and the simulation's new tests hold the period and the scrub. |
+| `rights.rs` | Lines name what `ALL` gave, and harmless keys are refused too. | It follows the rule. Every query stays, and all refusals. `DELETE FROM calls` is now refused for two reasons, but `secrets.rs` holds a deletion to its `BY`. |
+| `load_dates.rs`, four scripts of `DMY` | Stored casts are refused when they meet an ambiguous value, and no longer when they are made. | It follows the rule. Each text that was refused still is once it is read, but for a range in a sweep, which is now tried only where a part of it is cast. |
+| `voters/histories.rs`, `resume.rs`; four scripts that restart all nodes | A cold start of a few voters takes an operator. | It follows the rule. The model is stricter: it excuses nothing, and says exactly when a power cut resumes. |
+| `computed_twice.slt`, `subquery_tested_before_any_row.slt`, `unread_columns…`, `small_differences…` | Rows became PostgreSQL's errors; `0.00` for `0.0` | Stricter, and the spelling follows the rule. One scenario still demands rows where PostgreSQL fails, as before, and [an open bug](bugs/correlated_materialized_query_skips_an_error.md) has it. |
+| `twin.rs` | It takes the product's order of spellings. | As strict on the kernels. `equal_values.slt` holds that order itself. |
+| Empty Parquet files, nanoseconds, a sweep's parameter, the zone at a start, `LIKE`, unenforced keys, the workbench's numbers | Other outcomes | Each follows its rule, and is as exact. The two deleted tests of unenforced keys have successors. |
+| The other deleted scripts; a refusal's token; the format's number; moved helpers; the fuzzer's fallbacks | | As strict, or stricter. |
+| `promises/list.md` | P49 gives no room while a voter is down. E44 has every cold start of four nodes or fewer. | Both promise less, by the rules. P38, E3, E8, E23 and E32 are stricter. |
+
+Repaired since, as proposed: `secrets.rs`, `bench::Service`, both points of `random_constraints.rs`, and `demo.rs`. Those repairs have had no reader.
+Not yet repaired: `keeping.rs`, `cold_starts.rs`, `giving_a_side_up_loses_files…` and the equal values on three nodes. The reader also noted that most Rust tests no longer run the optimised program.

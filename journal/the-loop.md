@@ -27,7 +27,7 @@ The second is unsafe and leaves the futures. The third was chosen. Traits that a
 `dev` is incremental, at `opt-level = 1` and without debug information. Dependencies are at 2, without assertions. Level 0 was not tried.
 No test failed for an overflow or an assertion.
 
-The fuzzer's seed 16 is near its 60 s even when optimised, so `make test` gives that one slice the optimised program.
+The fuzzer's seed 16 is near its 60 s even when optimised, and a cluster's slices took over seven minutes on this profile. So `make test` gives those the optimised program, as it does the promises and the scripts of `bugs/`.
 
 ## What cost more than it saved
 

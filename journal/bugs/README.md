@@ -1,18 +1,13 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1135 are mended, and 55 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1143 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | wrong |
-| [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | wrong |
-| [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | wrong |
-| [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | wrong |
-| [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | wrong |
-| [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | wrong |
+| [Some errors in rows that no answer needs still go unraised](correlated_materialized_query_skips_an_error.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
@@ -272,6 +267,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1135 are mended
 | [An emptied Parquet file gave fewer rows, unless its name ended in `.parquet`](emptied_parquet_file_of_another_name_gives_fewer_rows.md) |  |
 | [An empty file among Parquet files was judged by its name's length](empty_file_is_judged_by_its_names_length.md) |  |
 | [An empty node at a former voter's address joined that cluster, whatever its seeds](empty_node_is_drawn_into_another_cluster.md) | An emptied voter that shares no seed with the others now waits for one of its own to answer, as any other node does. If none ever does, as when it lists only itself, it waits until it is given the cluster's seeds. It used to be taken back, but to the node the two cases look alike. |
+| [Of equal numbers in a sorted subquery, a group may keep another than PostgreSQL's](equal_numbers_ignore_a_sorted_subquerys_order.md) | Such a fold works a row at a time. A capture keeps a term for each value under a `min` or `max` that a class changes. |
 | [Two keys of a `ROLLUP` become one if their parameters are equal](equal_parameters_merge_two_keys_of_a_rollup.md) | `SELECT s / $1 … GROUP BY ROLLUP (s / $2)` gets `42803` also when the two are equal, as in PostgreSQL. |
 | [A backslash in an array's unquoted member protected nothing](escape_in_an_array_is_lost.md) |  |
 | [`U&'\0000fence'` became NULL](escaped_nul_spells_a_fences_mark.md) | An older view or definition that has the escape now gets that error. |
@@ -330,6 +326,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1135 are mended
 | [An inferred scale rounded the next file](inferred_scale_rounds_later_files.md) |  |
 | [A daily load with `INFER` rounded a later file's fractions, and dropped its times and offsets](inferred_type_changes_a_later_files_values.md) | A load that is meant to round must leave `INFER` out. Values of another type than their column's are read twice. |
 | [A statement's question was asked at one point only, if its axis read the input through `what_if()`](inner_axis_hides_an_outer_input_of_its_name.md) |  |
+| [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | None until a statement has failed once. |
 | [A sweep's statements took the values of an inner question's input](inner_question_takes_a_sweeps_input.md) | A copy of the statements for each question at each point. |
 | [After `ADD COLUMN`, a scenario's `INSERT` hid the errors of the new column's value](insert_drops_a_new_columns_errors.md) |  |
 | [A timestamp with a zone becomes a `timestamp` of local clocks, if Arrow wrote it for Spark](int96_with_a_zone_loses_its_instant.md) | An external table over such files gets `55000` for the column until `REFRESH COLUMNS`. Tables that `INFER` made keep their local clocks. |
@@ -361,6 +358,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1135 are mended
 | [An alias of over 63 bytes stayed whole on `pg_catalog`](long_alias_on_pg_catalog_stays_whole.md) |  |
 | [A name of over 63 bytes was not truncated](long_names_are_not_truncated.md) | A statement that has a long name goes through the list of all relations. A name inside a bound parameter of `what_if` is not truncated, and has to be written as it is stored. |
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
+| [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | What can fail is computed once more, unless the answer computes all of it. |
+| [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | A capture keeps terms for a check that its classes reach. |
 | [A merge of small segments could take two that were no neighbours](merge_finds_a_run_around_another.md) |  |
 | [`MERGE` took away a key that `RESTRICT` protects](merge_ignores_restrict.md) | Under `RESTRICT`, a query for each edit, and a second pass over the lots. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
@@ -392,6 +391,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1135 are mended
 | [Numbering the items of FROM made relaxed SQL fail on rerun, or be refused](numbering_rows_spoils_relaxed_sql.md) | There, two windows may again take rows that look alike in different orders in PostgreSQL: see `relaxed_sql_numbers_rows_too_coarsely`. |
 | [Two old images and two voters that were down while a node was added answer without an acknowledged load](old_images_beside_voters_that_were_replaced.md) |  |
 | [A change by a table's old name reached the older of two captures, and not the newer](old_name_changes_only_one_of_two_captures_of_a_table.md) |  |
+| [A capture of 0.4 over a view turned stale when the table beneath was renamed](older_capture_over_a_view_turns_stale_at_a_rename.md) |  |
 | [An older capture can miss an overflow, or the error of a subquery's column, beside a NULL](older_capture_skips_an_overflow.md) | Everyday sums of 0.2.2 have the mark too. Without their tables they need that statement once. |
 | [A named scenario lost a renamed table that an older node had written to](older_node_forgets_former_names.md) |  |
 | [A scenario, a view or a capture that an earlier version stored could keep that version's mistake](older_records_keep_their_mistakes.md) | An optional field in every entry. Some older records that were right are refused with those that were not, and [the manual](../../docs/operating.md#upgrading) says what to make again: a scenario over a dropped table that no capture knows, a view with a list of aliases over a capture's `*`, and a capture whose operands never are NULL, which is rerun until it is refreshed and gets `WI001` if its tables are gone. |
@@ -464,6 +464,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1135 are mended
 | [A change reported a NULL in a `NOT NULL` column where PostgreSQL reports another value's overflow](rerun_checks_not_null_before_other_values.md) |  |
 | [A rerun missed an error beside a constant that its scenario had assigned](rerun_folds_an_assigned_constant.md) | Such a rerun reads the column that it overwrites, and tests conditions on it row by row. |
 | [A rerun took a parameter's default from the old time zones](rerun_keeps_a_default_of_the_old_time_zone.md) |  |
+| [A rerun shows now one and now the other of two equal values](rerun_shows_either_of_two_equal_values.md) | Over an unsorted table they may show another spelling than before. |
 | [A node that restarts during a slow commit can take a snapshot without it, just after it was acknowledged](restarted_bystander_misses_an_acknowledged_change.md) |  |
 | [A restored cluster answered by time zones that its original had superseded](restore_goes_back_to_superseded_time_zones.md) | One optional field in a backup's record. |
 | [A view from a backup of version 0.4 could show another column just after the restore](restored_view_is_read_before_it_is_migrated.md) | A text whose questions crash the migration is refused until it is made again. |
@@ -578,6 +579,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1135 are mended
 | [The upgrade shifted a list of names over a `COMPARE` in a statement of `what_if()`'s string](upgrade_still_shifts_a_list_of_names_in_a_calls_statement.md) |  |
 | [The upgrade from 0.4 still shifts some lists of names over a `COMPARE`](upgrade_still_shifts_a_list_of_names_over_a_compare.md) |  |
 | [The upgrade gives a view over `what_if()` in a schema the columns of a namesake in `public`](upgrade_swaps_the_columns_of_a_view_over_what_if_in_a_schema.md) | An older call with such namesakes goes by the columns of each use, until its view is made again. |
+| [An upgrade trusted a capture that 0.4 had bound wrongly](upgrade_trusts_a_capture_that_0_4_planned_otherwise.md) | A migration binds each capture once, and one that differs twice. |
 | [After the upgrade, a capture was rerun over instants that 0.4 had taken for local clocks](upgrade_trusts_a_pin_with_misread_timestamps.md) |  |
 | [An upload lost rows, quotes and digits](upload_is_typed_and_loaded_by_two_readers.md) | The page reads a file twice, and its libraries are 87 kB larger. A file that is not in UTF-8 or UTF-16 is refused, where its `COPY` could be given an `ENCODING`. |
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
@@ -587,6 +589,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1135 are mended
 | [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
 | [A change to a reloaded table gave a capture's baseline if it read a view of the old one](view_in_a_subquery_lifts_a_refusal.md) | One that changes the new table and itself reads the old is refused too. |
+| [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | Listing a capture over views writes them out. Where that gives another text than it has, it is bound twice. |
 | [A view read other columns once its capture had been replaced](view_misreads_a_replaced_capture.md) | An optional field in a view's record. A view that an earlier version made lacks it until it is made again. |
 | [A view with a list of names over `answer()` shows another column after renames](view_of_answer_follows_names_through_a_rename.md) | Reading such a view looks up those tables once more. |
 | [A view of `answer()`, or of `what_if()` in rarer spellings, swaps columns once its capture is replaced](view_of_answer_or_dollar_quoted_what_if_still_swaps_columns.md) |  |

@@ -221,7 +221,7 @@ impl Found {
         let manifest = self.snapshot.as_ref()?;
         Some(match (manifest.segments(), manifest.trees()) {
             ([], []) => manifest.id().file_name(),
-            files => blake3::hash(&encode(&files)).to_string(),
+            files => blake3::hash(&format::encode_for_hash(&files)).to_string(),
         })
     }
 

@@ -13,8 +13,8 @@ const SELDOM_TAKEN: [&str; 2] = ["Bracketed", "the day of"];
 const NEVER_DRAWN: &str = "the hour of";
 
 fn without_differences(nodes: usize, threads: usize, seeds: Range<u64>, shapes: Shapes) -> Report {
-    // Seed 16 shrinks every threshold to nothing, and only the optimised program leaves enough of the fuzzer's patience.
-    let optimised = std::env::var("WHATIF_OPTIMISED").ok().filter(|_| seeds.contains(&16));
+    // Only the optimised program leaves enough of the fuzzer's patience for a cluster's cases, or for seed 16.
+    let optimised = std::env::var("WHATIF_OPTIMISED").ok().filter(|_| nodes > 1 || seeds.contains(&16));
     let campaign = Campaign { binary: optimised.as_deref().unwrap_or(WHATIF).into(), nodes, threads, seeds };
     let options = Options { campaign, picky: false, max_alike: 1, shapes };
     let report = fuzz::run(&options, |finding| {
