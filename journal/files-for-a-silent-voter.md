@@ -22,6 +22,21 @@ No parting is stored. A new controller finds the voter silent anew, and so also 
 **Nothing overrides it.** At first a purge let go of what was kept, but for other tables' versions, and nothing was kept on short disks. We held that a purge must erase, and a drop make room, beside any dead voter.
 [That lost data](bugs/given_up_side_frees_files_to_erase_or_make_room.md), and took a transaction that listed the spared versions anew (4a2a38dc). But the operator has one command that settles it, `cluster retire`. So now the purge gives `WI004`, and the disk stays full.
 
+## Where a voter's log ends
+
+At first both ends came from the node's heartbeat. But an etcd can [lag behind its node](bugs/lagging_voters_log_names_deleted_files.md), or [outlive it](bugs/voter_outlives_its_hung_node_and_names_deleted_files.md).
+
+| Option | Why, or why not |
+|---|---|
+| From 0, once the node is silent | Not built. It keeps what a purge has called gone, and is too late for what was deleted while the voter lagged. |
+| Up to the loss of its seat | Not built. Without a spare node a dead voter keeps its seat, so it has no bound. |
+| From the last revision that its etcd has shown, until it has shown no progress for a lease | Chosen. |
+
+An etcd shows a revision by answering a linearizable read that began after it. Its node asks after each heartbeat, and says the result in the next, which tells of that same view. So a healthy cluster collects as soon as before.
+The controller asks only those whose heartbeats are late, and through the other voters too. A purge waits up to 5 s for each node's own voter.
+
+[Two cases remain](bugs/voters_log_that_nobody_can_ask_names_deleted_files.md).
+
 ## When a purge is done
 
 | It gives `WI004` | Why, or why not |

@@ -131,6 +131,7 @@ impl Node {
         self.catalog.recall_seen().await?;
         retirement::recall_member(&self.context).await?;
         self.context.spawn(self.catalog.clone().keep_lease());
+        self.context.spawn(self.catalog.clone().keep_checking_own_log());
         self.context.spawn(stand_for_controller(self.context.clone(), self.catalog.clone(), self.watchdog.clone()));
         let me = tokio::select! {
             biased;

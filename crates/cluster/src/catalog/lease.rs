@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::cache::{Cache, Consistent, ControllerSeen, Noticed, Warning};
 use super::clock::{Moment, Sightings};
@@ -66,6 +66,8 @@ pub(crate) struct CatalogClient {
     /// Keeps a permit when the next heartbeat is not to wait.
     hurried: Notify,
     heartbeats_begun: AtomicU64,
+    /// See [`Heartbeat::logged`].
+    logged: AtomicU64,
     /// Held during a heartbeat. The number of the last one that succeeded.
     renewing: tokio::sync::Mutex<(u64, Tenure)>,
 }
@@ -92,6 +94,7 @@ impl CatalogClient {
             cache: Mutex::default(),
             hurried: Notify::new(),
             heartbeats_begun: AtomicU64::default(),
+            logged: AtomicU64::default(),
             renewing: tokio::sync::Mutex::default(),
         })
     }
@@ -129,6 +132,28 @@ impl CatalogClient {
     /// Whether this node runs one of the catalog's voters.
     pub fn votes_here(&self) -> bool {
         self.backend.voting().is_some_and(|voting| voting.votes_here)
+    }
+
+    /// Tells whether this node's voter, if it has one, has all that the view has. The next heartbeat then says so.
+    pub async fn check_own_log(&self) -> bool {
+        let revision = self.view().revision;
+        let has_a_seat = self.backend.voting().is_some_and(|voting| voting.has_a_seat);
+        let has_all = !has_a_seat || self.backend.has_caught_up(&self.context.settings.address).await;
+        if has_all {
+            self.logged.store(revision, Ordering::SeqCst);
+        }
+        has_all
+    }
+
+    pub async fn keep_checking_own_log(self: Arc<Self>) {
+        loop {
+            let renewed = self.renewed.notified();
+            self.check_own_log().await;
+            if self.backend.voting().is_some_and(|voting| voting.has_a_seat) {
+                sleep(RETRY_AFTER).await;
+            }
+            renewed.await;
+        }
     }
 
     /// The latest view, which may be stale.
@@ -347,12 +372,14 @@ impl CatalogClient {
         let held = Vec::from_iter(old.state.superseded.iter().filter(|(.., it)| self.pins.is_pinned(&it.manifest)));
         let (unlisted, listed) = held.split_at(held.len().saturating_sub(PINS_LISTED_MAX));
         let fitness = self.cache.lock().fitness;
+        let seat = self.backend.voting().filter(|voting| voting.has_a_seat);
         let heartbeat = Heartbeat {
             label: self.context.settings.label.clone(),
             zone: self.context.settings.zone.clone(),
             joining: old.me.is_none() && !self.is_struck_off(&old),
-            votes: self.votes_here(),
-            has_an_empty_seat: self.backend.voting().is_some_and(|it| it.has_a_seat && !it.votes_here),
+            votes: seat.is_some_and(|it| it.votes_here),
+            has_an_empty_seat: seat.is_some_and(|it| !it.votes_here),
+            logged: seat.map(|_| self.logged.load(Ordering::SeqCst)),
             fitness,
             busy_for: (self.context.settings.busy_for)(),
             seen: old.revision,

@@ -114,6 +114,11 @@ pub(crate) trait Catalog: Send + Sync {
     /// Returns when more voters than a bare quorum have every transaction that ended before the call.
     async fn with_margin(&self) {}
 
+    /// Whether the voter at this address shows that it has every transaction that ended before the call.
+    async fn has_caught_up(&self, _voter: &str) -> bool {
+        false
+    }
+
     /// How far this node knows the catalog to have had such a margin.
     fn secured(&self) -> Option<Mark> {
         None

@@ -141,6 +141,9 @@ pub struct Heartbeat {
     /// Whether it has a seat among the voters though it does not vote, as just after a restart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_an_empty_seat: bool,
+    /// If it has a seat, the revision that its voter's log is known to have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logged: Option<Revision>,
     pub fitness: Fitness,
     /// See [`crate::context::Settings::busy_for`].
     pub busy_for: Duration,

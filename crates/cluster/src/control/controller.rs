@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::parting::Parting;
+use super::parting::{Logs, Parting};
 use super::watchdog::Watchdog;
 use crate::catalog::cache::ControllerSeen;
 use crate::catalog::lease::CatalogClient;
@@ -62,6 +62,7 @@ struct Controller<'a> {
     secured_interruption: Option<Revision>,
     /// Those that it has lately made to the map.
     patches: Patches,
+    logs: Logs,
     /// The superseded manifests that another side may name (`parting`). While they are held, this node sees to their copies.
     held: Vec<Arc<Pin>>,
 }
@@ -108,6 +109,7 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
                 unsteady: BTreeMap::new(),
                 secured_interruption: None,
                 patches: Patches::default(),
+                logs: Logs::default(),
                 held: Vec::new(),
             }
             .serve(is_fit)
@@ -166,6 +168,7 @@ impl Controller<'_> {
         let sightings = Some(self.catalog.sightings()).filter(|it| before.is_empty() && it.are_steady(ABSENT_AFTER));
         if was_away {
             self.unsteady.clear();
+            self.logs.count_afresh();
         }
         for (key, stored) in &outcome.found {
             let Some(address) = key.strip_prefix(record::HEARTBEATS) else { continue };
@@ -197,7 +200,7 @@ impl Controller<'_> {
         // The heartbeats must be newer than the map: a node that came up in between has no heartbeat among them.
         if view.map_stamp == outcome.stamp(record::MAP) {
             let has_interrupted = self.interrupt_abandoned_writes(&view).await?;
-            let mut partings = self.silent_voters(&view);
+            let mut partings = self.silent_voters(&view, outcome.revision);
             let unsettled = self.unsettled_recovery(&view, &outcome);
             self.note_reunion(&view, &outcome, unsettled.is_none()).await?;
             partings.extend(unsettled);
@@ -494,12 +497,11 @@ impl Controller<'_> {
     }
 
     /// Where the catalog may have been recovered from the log of a voter that has fallen silent.
-    fn silent_voters(&self, view: &View) -> Vec<Parting> {
+    fn silent_voters(&mut self, view: &View, revision: Revision) -> Vec<Parting> {
         let staying = view.map.members.values().filter(|member| !member.retiring);
-        let voters = staying
-            .filter_map(|member| self.heartbeats.get(&member.address))
-            .filter(|it| it.heartbeat.votes || it.heartbeat.has_an_empty_seat);
-        voters.filter_map(|it| Some(Parting { earliest: it.heartbeat.seen, latest: it.silent_by? })).collect()
+        let heard = staying.filter_map(|member| self.heartbeats.get_key_value(&member.address));
+        self.logs.follow(self.catalog, revision, heard.map(|(address, it)| (address, &it.heartbeat, it.since)));
+        self.logs.partings()
     }
 
     async fn hold_for(&mut self, partings: &[Parting], view: &View) -> Result<()> {
@@ -528,7 +530,7 @@ impl Controller<'_> {
         let is_spanned = |stamp: Revision| spans.iter().any(|(first, last)| (*first..=*last).contains(&stamp));
         // One that has another name is safe, and will be listed as superseded again when it loses that.
         let named = BTreeSet::from_iter(view.state.pins().iter().map(|pin| pin.id));
-        let seen_by_all = self.seen_by_all(view);
+        let seen_by_all = self.seen_by_all(view).min(self.logs.reached_by_all());
         let mut relied_on = BTreeSet::new();
         let mut released = Vec::new();
         for (stamp, key, superseded) in &view.state.superseded {

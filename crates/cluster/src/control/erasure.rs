@@ -1,21 +1,28 @@
 //! Which disks a purge has not reached.
 //!
-//! A node that has seen a purge deletes its files, and nothing is kept for it that was replaced before (`parting`). So a purge is
-//! done once every member's heartbeat has said so. A node that retires will hear of no later purge. Its disk is therefore listed as
-//! *unerased* from the order on, until the node has emptied it or an operator vouches for it.
+//! A node that has seen a purge deletes its files, and nothing is kept for a voter that was replaced before its log's end (`parting`).
+//! So a purge is done once every member's heartbeat has said that it has it. A node that retires will hear of no later purge.
+//! Its disk is therefore listed as *unerased* from the order on, until the node has emptied it or an operator vouches for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
 
 use crate::catalog::lease::CatalogClient;
 use crate::catalog::record::Revision;
 use crate::catalog::{Read, Transaction, record};
+use crate::context::RETRY_AFTER;
 use crate::encoding::decode;
 use crate::placement::Member;
 use crate::transport::latency::PingTimeout;
 use crate::transport::message::{Reply, Request};
 use crate::transport::peers::Peers;
 use crate::{Error, NodeId, Result};
+
+/// Allows for a voter that has just restarted.
+const VOTER_CATCHES_UP_WITHIN: Duration = Duration::from_secs(5);
 
 /// The nodes whose disks may still have what was replaced or dropped, by their addresses.
 #[derive(Debug, Default, PartialEq)]
@@ -41,11 +48,17 @@ pub(crate) async fn unreached(catalog: &CatalogClient, peers: &Arc<Peers>) -> Re
     Ok(Unreached { away: away.collect(), retired })
 }
 
-/// Returns once a heartbeat has said that this node has seen the revision. Each tells what the one before it has brought.
+/// Returns once a heartbeat has said that this node and its voter have the revision. Each tells what the one before it has brought.
 pub(crate) async fn catch_up(catalog: &CatalogClient, revision: Revision) -> Result<()> {
     if catalog.view().revision < revision && catalog.refresh().await?.revision < revision {
         return Err(Error::Unreachable("this node follows another catalog".into()));
     }
+    let logging = async {
+        while !catalog.check_own_log().await {
+            sleep(RETRY_AFTER).await;
+        }
+    };
+    timeout(VOTER_CATCHES_UP_WITHIN, logging).await.map_err(|_| Error::Unreachable("this node's voter lags".into()))?;
     catalog.refresh().await.map(drop)
 }
 

@@ -265,6 +265,10 @@ impl Catalog for Etcd {
         }
     }
 
+    async fn has_caught_up(&self, voter: &str) -> bool {
+        matches!(&self.endpoints, Endpoints::Voters(own) if own.has_caught_up(voter).await)
+    }
+
     fn secured(&self) -> Option<Mark> {
         if let Endpoints::Voters(voter) = &self.endpoints { voter.known.lock().memory.secured } else { None }
     }

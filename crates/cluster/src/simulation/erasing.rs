@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use tokio::time::sleep;
 
-use super::keeping::{MINUTE, load, loaded, node};
+use super::keeping::{MINUTE, drop_name, load, loaded, node};
 use super::traffic::Traffic;
 use super::world::{World, address};
 use crate::Unreached;
@@ -97,4 +97,45 @@ async fn files_of_a_change_that_a_recovery_lacks_stay_while_a_node_may_be_on_its
         sleep(MINUTE).await;
         assert!(later.iter().all(|segment| copies(segment) == 0), "{way_out}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_lagging_voter_names_stays_though_its_node_has_seen_it_dropped() {
+    let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, Some(Traffic::default())).await;
+    let writer = node(&world, 6);
+    let old = load(&writer, "old").await;
+    world.traffic.lock().as_mut().unwrap().stopped_voter = Some(4);
+    drop_name(&writer, "old").await;
+    sleep(MINUTE / 4).await;
+    let new = load(&writer, "new").await;
+    drop_name(&writer, "new").await;
+    assert_eq!(listed(&world).await, [vec![address(4)], vec![]]);
+    sleep(MINUTE).await;
+    assert!(old.iter().all(|segment| world.copies_of(segment) >= COPIES));
+    assert!(new.iter().all(|segment| world.copies_of(segment) == 0));
+    world.kill(4);
+    sleep(MINUTE).await;
+    assert!(old.iter().all(|segment| world.copies_of(segment) >= COPIES));
+    world.traffic.lock().as_mut().unwrap().stopped_voter = None;
+    world.mend();
+    sleep(MINUTE / 4).await;
+    assert!(old.iter().all(|segment| world.copies_of(segment) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_voter_has_logged_after_its_nodes_death_stays_once_it_is_silent_too() {
+    let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, Some(Traffic::default())).await;
+    let writer = node(&world, 6);
+    let old = load(&writer, "old").await;
+    world.traffic.lock().as_mut().unwrap().orphaned_voter = Some(4);
+    world.kill(4);
+    sleep(MINUTE).await;
+    drop_name(&writer, "old").await;
+    let new = load(&writer, "new").await;
+    sleep(MINUTE).await;
+    assert!(old.iter().all(|segment| world.copies_of(segment) == 0));
+    world.traffic.lock().as_mut().unwrap().orphaned_voter = None;
+    drop_name(&writer, "new").await;
+    sleep(MINUTE).await;
+    assert!(new.iter().all(|segment| world.copies_of(segment) >= COPIES));
 }

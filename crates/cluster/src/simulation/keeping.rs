@@ -573,7 +573,7 @@ async fn health_counts_the_copies_of_what_an_open_write_has_in_use() {
     assert_eq!(missing().await, 0);
 }
 
-async fn drop_name(node: &Node, name: &str) {
+pub async fn drop_name(node: &Node, name: &str) {
     let write = node.committer.begin(name, Bytes::new()).await.unwrap();
     write.commit(Vec::new(), async |_| Ok(Decision::of(name, Change::Remove))).await.unwrap();
 }

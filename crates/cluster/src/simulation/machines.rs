@@ -197,6 +197,14 @@ impl Catalog for Port {
         self.world().count(|traffic| Voting { voters: VOTERS, votes_here: votes_here(traffic), has_a_seat })
     }
 
+    async fn has_caught_up(&self, voter: &str) -> bool {
+        let (world, voter) = (self.world(), machine_at(voter));
+        let has_a_node = voter == self.node || world.serving(voter).is_some();
+        let runs =
+            |it: &mut Traffic| it.stopped_voter != Some(voter) && (has_a_node || it.orphaned_voter == Some(voter));
+        world.count(runs) == Some(true)
+    }
+
     fn guides(&self) -> Vec<String> {
         self.voting().iter().flat_map(|_| 0..VOTERS).map(|turn| address((self.node + turn) % VOTERS)).collect()
     }

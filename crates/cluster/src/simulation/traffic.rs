@@ -22,6 +22,8 @@ const HUNG_UP_AFTER: Duration = Duration::from_secs(20);
 pub struct Traffic {
     /// The node that says that its voter does not run.
     pub stopped_voter: Option<usize>,
+    /// The node whose voter runs even while it does not.
+    pub orphaned_voter: Option<usize>,
     pub counted: Counted,
     last_called: BTreeMap<usize, Instant>,
     /// Work stays in line though its caller has given up.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::discovery::REPORT_WITHIN;
 use super::host::{CaughtUp, Host};
 use super::known::Known;
+use super::membership::{Membership, VoterState};
 use super::supervisor::{Supervisor, within};
 use crate::placement::voters_for_a_change;
 use crate::{Error, Result};
@@ -31,6 +32,14 @@ impl Known {
     fn awaits_reign_since(&mut self, term: u64) -> Instant {
         self.unnoted.take_if(|(awaited, _)| *awaited != term);
         self.unnoted.get_or_insert((term, Instant::now())).1
+    }
+}
+
+impl CaughtUp {
+    /// A voter that a recovery has gone on from is caught up with itself alone. So is a stranger's, at a voter's address.
+    fn is_of(&self, membership: &Membership) -> bool {
+        self.history.epoch <= membership.history.epoch
+            && membership.etcd_cluster.is_none_or(|ours| self.etcd_cluster == Some(ours))
     }
 }
 
@@ -80,15 +89,26 @@ impl<H: Host> Supervisor<H> {
         let read = |place| within(REPORT_WITHIN, self.catch_up_by_any_way(&addresses, place));
         let mut reads = FuturesUnordered::from_iter((0..addresses.len()).map(read));
         let mut voters = Vec::new();
-        // A voter that a recovery has gone on from is caught up with itself alone. So is a stranger's, at a voter's address.
-        let is_ours = |voter: &CaughtUp| {
-            voter.history.epoch <= membership.history.epoch
-                && membership.etcd_cluster.is_none_or(|ours| voter.etcd_cluster == Some(ours))
-        };
         while voters.len() < wanted {
-            voters.extend(reads.next().await?.ok().filter(is_ours));
+            voters.extend(reads.next().await?.ok().filter(|voter| voter.is_of(&membership)));
         }
         Some(voters)
+    }
+
+    /// The same of one voter. This node's own passes if it has no log that could start: files that were kept for it could be what
+    /// keeps its disk full.
+    pub async fn has_caught_up(&self, voter: &str) -> bool {
+        let (membership, cannot_start) = {
+            let known = self.known.lock();
+            let is_stuck = matches!(known.state, VoterState::Stopped(..)) && known.disk.cannot_resume;
+            (known.membership.clone(), is_stuck || known.state == VoterState::Idle)
+        };
+        if cannot_start && voter == self.peering.address {
+            return true;
+        }
+        let addresses = Vec::from_iter(membership.voters().map(|member| member.address.clone()));
+        let Some(place) = addresses.iter().position(|address| address == voter) else { return false };
+        within(REPORT_WITHIN, self.catch_up_by_any_way(&addresses, place)).await.is_ok_and(|it| it.is_of(&membership))
     }
 
     /// Asks the voter at this place among them.

@@ -1,0 +1,79 @@
+"""What a silent voter's log names is deleted, if that log lagged behind what its node had seen.
+
+Promise (docs/recovery.md): `cluster recover` "gives up no more than it says"; "while any voter is silent and not retired, what
+is dropped or replaced of the data from before keeps its space". The rule: nothing that a silent voter may name is deleted.
+What happened: one voter's Raft link fails, and its node follows the catalog through the others. `t` is truncated, while a
+transaction keeps its files. Then that machine is cut off altogether, the transaction ends, and the files are deleted. After a
+recovery from that voter and `--give-up` of the others, the TRUNCATE is undone, `t` is back, and its files are on no disk.
+Cause: journal/bugs/lagging_voters_log_names_deleted_files.md
+Control: a table that is truncated after the second cut. Needs nft.
+"""
+import glob, os, re, subprocess, time
+import lab
+
+
+class Nodes(lab.Cluster):
+    def start(self, *nodes):  # nft knows a node's packets by its group
+        for i in nodes: super().start(i, prefix=["setpriv", f"--regid={4000 + i}", "--clear-groups"])
+
+
+def cut(some, others, ports=(0, 1, 2)):
+    """A node has three ports, from its --peer up."""
+    pairs = [pair for a in some for b in others for pair in ((a, b), (b, a))]
+    rules = "".join(f"meta skgid {4000 + i} tcp dport {int(c.peer(j).split(':')[1]) + port} reject with tcp reset; " for i, j in pairs for port in ports)
+    subprocess.run(["nft", f"flush ruleset; table ip cut {{ chain leaving {{ type filter hook output priority 0; {rules} }}; }}"], check=True)
+
+
+def recover(via, *flags):
+    print("recover", *flags)
+    return subprocess.run([lab.WHATIF, "cluster", "recover", "--via", c.peer(via), "--credentials", f"{c.dir}/credentials", *flags], timeout=200).returncode
+
+
+def ask(node, text):
+    end = time.time() + 60
+    while str(got := c.sql(node, text))[6:11] in ("WI002", "53000", "conne") and time.time() < end: time.sleep(0.5)
+    return got
+
+
+def must(node, text):
+    assert not lab.failed(got := ask(node, text)), got
+    return got
+
+
+def load(table): must(0, f"CREATE TABLE {table} DISTRIBUTED BY (id) AS SELECT generate_series(1, 9000) id, 0 v")
+def files(): return {os.path.basename(path) for i in MANY for path in glob.glob(c.data(i) + "/store/**", recursive=True) if os.path.isfile(path)}
+
+
+def give_the_many_up():
+    """The operator recovers through V, the sides meet, and V's is kept."""
+    assert recover(V) == 0
+    cut([], [])
+    end = time.time() + 90
+    while not all("different sides" in c.log(i, 1000) for i in (V, 0)):
+        assert time.time() < end, "the sides do not meet"
+        time.sleep(0.5)
+    time.sleep(5)
+    assert recover(V, "--give-up", c.peer(0)) == 0
+
+
+V, MANY = 4, [0, 1, 2, 3]
+with Nodes(n=5, flags=["--memory-mib", "512"]) as c:
+    load("control"), load("t")
+    assert c.whole() is not None
+    commands = subprocess.run(["ps", "-eww", "-o", "args"], capture_output=True, text=True).stdout
+    raft = (int(re.search(r"listen-peer-urls[= ]\S+:(\d+)", commands)[1]) - c.port - 30) % 3
+    cut([V], MANY, [raft]), time.sleep(10)
+    must(V, "SELECT count(*) FROM t")
+    reader = c.connect(1)
+    lab.must(reader, "BEGIN; SELECT sum(id) FROM t")
+    must(0, "TRUNCATE t"), time.sleep(5)
+    assert must(V, "SELECT count(*) FROM t") == [(0,)]
+    before = files()
+    cut([V], MANY), time.sleep(10)
+    assert lab.must(reader, "SELECT count(*), sum(v + id - id) FROM t") == [(9000, 0)]
+    reader.close(), must(0, "TRUNCATE control"), time.sleep(20)
+    print(len(before - files()), "of", len(before), "files were deleted while the voter was silent")
+    give_the_many_up()
+    assert must(V, "SELECT count(*), sum(v + id - id) FROM control") == [(9000, 0)], "the control fails"
+    got = c.sql(V, "SELECT count(*), sum(v + id - id) FROM t")
+lab.verdict(got != [(9000, 0)], f"the table gives {got}")

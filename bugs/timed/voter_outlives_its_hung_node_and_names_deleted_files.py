@@ -1,0 +1,72 @@
+"""What a silent voter's log names is deleted, if it was written after the voter's node fell silent.
+
+Promise (docs/recovery.md): `cluster recover` "gives up no more than it says"; "while any voter is silent and not retired, what
+is dropped or replaced of the data from before keeps its space". The rule: nothing that a silent voter may name is deleted.
+What happened: one node's process hangs, and its etcd goes on voting. Table `t` is loaded and acknowledged. Then that machine is cut
+off, and the others truncate `t`, and delete its files at once. After a recovery from that voter and `--give-up` of the others, the
+TRUNCATE is undone, `t` is back, and its files are on no disk.
+Cause: journal/bugs/voter_outlives_its_hung_node_and_names_deleted_files.md
+Control: a table that was loaded before the hang, and is truncated with `t`. Needs nft.
+"""
+import glob, os, signal, subprocess, time
+import lab
+
+
+class Nodes(lab.Cluster):
+    def start(self, *nodes):  # nft knows a node's packets by its group
+        for i in nodes: super().start(i, prefix=["setpriv", f"--regid={4000 + i}", "--clear-groups"])
+
+
+def cut(some, others, ports=(0, 1, 2)):
+    """A node has three ports, from its --peer up."""
+    pairs = [pair for a in some for b in others for pair in ((a, b), (b, a))]
+    rules = "".join(f"meta skgid {4000 + i} tcp dport {int(c.peer(j).split(':')[1]) + port} reject with tcp reset; " for i, j in pairs for port in ports)
+    subprocess.run(["nft", f"flush ruleset; table ip cut {{ chain leaving {{ type filter hook output priority 0; {rules} }}; }}"], check=True)
+
+
+def recover(via, *flags):
+    print("recover", *flags)
+    return subprocess.run([lab.WHATIF, "cluster", "recover", "--via", c.peer(via), "--credentials", f"{c.dir}/credentials", *flags], timeout=200).returncode
+
+
+def ask(node, text):
+    end = time.time() + 60
+    while str(got := c.sql(node, text))[6:11] in ("WI002", "53000", "conne") and time.time() < end: time.sleep(0.5)
+    return got
+
+
+def must(node, text):
+    assert not lab.failed(got := ask(node, text)), got
+    return got
+
+
+def load(table): must(0, f"CREATE TABLE {table} DISTRIBUTED BY (id) AS SELECT generate_series(1, 9000) id, 0 v")
+def files(): return {os.path.basename(path) for i in MANY for path in glob.glob(c.data(i) + "/store/**", recursive=True) if os.path.isfile(path)}
+
+
+def give_the_many_up():
+    """The operator recovers through V, the sides meet, and V's is kept."""
+    assert recover(V) == 0
+    cut([], [])
+    end = time.time() + 90
+    while not all("different sides" in c.log(i, 1000) for i in (V, 0)):
+        assert time.time() < end, "the sides do not meet"
+        time.sleep(0.5)
+    time.sleep(5)
+    assert recover(V, "--give-up", c.peer(0)) == 0
+
+
+V, MANY = 4, [0, 1, 2, 3]
+with Nodes(n=5, flags=["--memory-mib", "512"]) as c:
+    load("control")
+    assert c.whole() is not None
+    os.kill(c.procs[V].pid, signal.SIGSTOP), time.sleep(14)
+    load("t"), time.sleep(3)
+    cut([V], MANY), os.kill(c.procs[V].pid, signal.SIGCONT)
+    before = files()
+    must(0, "TRUNCATE t"), must(0, "TRUNCATE control"), time.sleep(25)
+    print(len(before - files()), "of", len(before), "files were deleted while the voter was silent")
+    give_the_many_up()
+    assert must(V, "SELECT count(*), sum(v + id - id) FROM control") == [(9000, 0)], "the control fails"
+    got = c.sql(V, "SELECT count(*), sum(v + id - id) FROM t")
+lab.verdict(got != [(9000, 0)], f"the table gives {got}")
