@@ -8,7 +8,11 @@ recovery from that voter and `--give-up` of the others, the TRUNCATE is undone, 
 Cause: journal/bugs/lagging_voters_log_names_deleted_files.md
 Control: a table that is truncated after the second cut. Needs nft.
 """
-import glob, os, re, subprocess, time
+import glob
+import os
+import re
+import subprocess
+import time
 import lab
 
 

@@ -8,7 +8,11 @@ TRUNCATE is undone, `t` is back, and its files are on no disk.
 Cause: journal/bugs/voter_outlives_its_hung_node_and_names_deleted_files.md
 Control: a table that was loaded before the hang, and is truncated with `t`. Needs nft.
 """
-import glob, os, signal, subprocess, time
+import glob
+import os
+import signal
+import subprocess
+import time
 import lab
 
 

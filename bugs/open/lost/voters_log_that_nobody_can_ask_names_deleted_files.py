@@ -6,7 +6,11 @@ truncate `t`. After a recovery from that voter and `--give-up` of the others, `t
 Cause: journal/bugs/voters_log_that_nobody_can_ask_names_deleted_files.md
 Control: a table that was loaded before, and is truncated with `t`. Needs nft.
 """
-import glob, os, re, subprocess, time
+import glob
+import os
+import re
+import subprocess
+import time
 import lab
 
 
