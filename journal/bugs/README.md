@@ -1,12 +1,14 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1143 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1145 are mended, and 53 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
+| [A recovered minority deletes the files of a commit that the majority goes on to make](recovered_minority_deletes_a_commit_in_flight.md) | lost |
+| [A voter that its full disk has stopped, or that logs unseen, may name deleted files](voters_log_that_nobody_can_ask_names_deleted_files.md) | lost |
 | [Some errors in rows that no answer needs still go unraised](correlated_materialized_query_skips_an_error.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
@@ -14,6 +16,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1143 are mended
 | [Every write waits for four or more nodes behind one firewall](every_write_waits_for_four_nodes_behind_one_firewall.md) | faults |
 | [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
+| [After a `cluster up` that was cut short in its recovery, no later one starts the cluster](interrupted_cluster_up_never_comes_up_again.md) | faults |
 | [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [On starved cores, writes can wait 30 s for a lossy zone to step aside](lossy_zone_steps_aside_late.md) | faults |
 | [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
@@ -100,6 +103,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1143 are mended
 | [With three catalogs, `--give-up` gave up both others](giving_one_side_up_voids_a_third.md) |  |
 | [After a cluster grows past 24 nodes, files that no name lists are never repaired, and an open transaction loses them](growth_past_a_group_strands_unnamed_files.md) | A file that is in use and truly lost is searched for in each pass of repair. Searches share their sweeps. |
 | [Two losses while a voter retires or restarts destroy the catalog](healthy_voter_removed_before_its_successor_votes.md) | For a moment there are six voters. We now write three records of etcd's log format, which we only read before. A restart no longer gives a voter a fresh database. |
+| [What a silent voter's log names is deleted, if that log lagged behind its node](lagging_voters_log_names_deleted_files.md) | Each voter's node reads from its etcd once a heartbeat, and at most ten times a second. Beside a voter that lags, older data keeps its space, and `PURGE` gives `WI004` after 5 s. |
 | [A swap that outlived the failure of its write named files that had been collected](late_swap_names_collected_files.md) | While fewer than four voters are in touch, the files of dead nodes' writes and the versions that were replaced just before keep their room. Each pass of repair and each round of the controller that would free them then takes a second longer. |
 | [Files that were lost for good stopped the repair of every later file in their shard](lost_files_stop_their_shards_repair.md) |  |
 | [A catalog that had lost one stamp beside its names passed as whole, and every node deleted every file](lost_stamp_turns_the_ledger_off.md) |  |
@@ -163,6 +167,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1143 are mended
 | [A statement on users does not commit what came before it in its message](user_statement_loses_earlier_writes_of_its_message.md) |  |
 | [One flipped bit in one voter's database made a table vanish, and its files were deleted](voter_bit_flip_reaches_answers.md) | New keys, and 16 bytes after each record, which 0.2 ignores. A commit reads the whole state where it read the names, and each such read hashes all names. |
 | [A voter whose disk is full is struck from the catalog with no successor](voter_dropped_for_a_full_disk.md) | Reports have new fields, which 0.2 ignores. |
+| [What a silent voter's log names is deleted, if it was written after the voter's node fell silent](voter_outlives_its_hung_node_and_names_deleted_files.md) | One read a second for each silent voter that still has a seat. |
 | [A voter whose etcd cannot start for a while is removed with no successor](voter_that_cannot_start_loses_its_seat.md) | A voter's node runs `etcd --version` once at its start. |
 | [A seed that comes back with an empty disk founds a second cluster beside the living one](wiped_seed_founds_a_second_cluster.md) | A new cluster starts 6 s later, unless `whatif cluster up` has just made it. |
 | [A write was acknowledged with the copy of a node that had died during its commit](write_acknowledged_after_its_holder_died.md) | See `capture_committed_on_two_copies`. |

@@ -9,7 +9,7 @@ Found by: the author of [the fix](lagging_voters_log_names_deleted_files.md) tha
 **Cause.** [Files are kept](../files-for-a-silent-voter.md#where-a-voters-log-ends) for a log from the last revision that it has shown, until it has shown no progress for 7 s. Two logs can end outside that.
 
 - One that cannot start, for want of room or because no etcd can run there, counts as current while its node lives.
-- One may grow after those 7 s without showing it: if only its Raft port is open, or if it is cut off again as it catches up.
+- One may grow after those 7 s without showing it: if its node hangs and only its Raft port is open, or if it is cut off again as it catches up.
 
 **Fix.** None. To keep files for the first would keep full the very disk that has stopped it. For the second, etcd's API does not tell how far the leader has sent its log, and to assume the worst keeps everything beside a dead voter. Neither was built.
 

@@ -1,7 +1,7 @@
 """What a voter's log names is deleted, if it was written while only its Raft port was open.
 
 Promise (docs/recovery.md): `cluster recover` "gives up no more than it says".
-What happens: one voter can be asked by nobody, but goes on logging. `t` is loaded. Then that machine is cut off altogether, and the others
+What happens: one node hangs, and its voter can be asked by nobody, but goes on logging. `t` is loaded. Then that machine is cut off altogether, and the others
 truncate `t`. After a recovery from that voter and `--give-up` of the others, `t` is back, and its files are on no disk.
 Cause: journal/bugs/voters_log_that_nobody_can_ask_names_deleted_files.md
 Control: a table that was loaded before, and is truncated with `t`. Needs nft.
@@ -9,6 +9,7 @@ Control: a table that was loaded before, and is truncated with `t`. Needs nft.
 import glob
 import os
 import re
+import signal
 import subprocess
 import time
 import lab
@@ -64,9 +65,9 @@ with Nodes(n=5, flags=["--memory-mib", "512"]) as c:
     assert c.whole() is not None
     commands = subprocess.run(["ps", "-eww", "-o", "args"], capture_output=True, text=True).stdout
     raft = (int(re.search(r"listen-peer-urls[= ]\S+:(\d+)", commands)[1]) - c.port - 30) % 3
-    cut([V], MANY, {0, 1, 2} - {raft}), time.sleep(14)
+    os.kill(c.procs[V].pid, signal.SIGSTOP), cut([V], MANY, {0, 1, 2} - {raft}), time.sleep(14)
     load("t"), time.sleep(3)
-    cut([V], MANY)
+    cut([V], MANY), os.kill(c.procs[V].pid, signal.SIGCONT)
     before = files()
     must(0, "TRUNCATE t"), must(0, "TRUNCATE control"), time.sleep(25)
     print(len(before - files()), "of", len(before), "files were deleted while the voter was silent")
