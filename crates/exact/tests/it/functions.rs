@@ -40,6 +40,7 @@ fn call(function: &Function, mut args: Vec<Expr>) -> Option<Expr> {
     match (function, &args[..]) {
         (Function::Cast, [_, to]) => Some(to.ty()).and_then(|to| args.remove(0).cast(to).ok()),
         (Function::In(_), [arg]) | (Function::OnlyRow, [arg, _]) if !arg.ty().is_integer() => None,
+        (Function::Spelled, [_, places @ ..]) if places.iter().any(|place| place.ty() != Type::Text) => None,
         // Only the planner makes it, and without the binder's help.
         (Function::Fails, [_]) => Some(Expr::Call { function: Function::Fails, args, ty: Type::Bool }),
         // The binder spells these otherwise, or gives them no other number of arguments.

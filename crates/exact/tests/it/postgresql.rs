@@ -119,10 +119,12 @@ fn aggregates() {
                 Expr::call(Function::Divide, vec![sum.cast(exact)?, run(Fold::Count)?])
             });
             let results = [Fold::Count, Fold::Sum, Fold::Min, Fold::Max].map(run).into_iter().chain([average]);
+            // Of equal numbers PostgreSQL keeps the last, and we the one with the most places.
+            let order = if ty == Type::Numeric { format!(" ORDER BY scale(c{id})") } else { String::new() };
             for (name, result) in ["count", "sum", "min", "max", "avg"].iter().zip(results) {
                 let ty = result.as_ref().map_or(ty, Expr::ty);
                 referee.compare(
-                    &format!("SELECT {name}(c{id}) FROM t"),
+                    &format!("SELECT {name}(c{id}{order}) FROM t"),
                     result.and_then(|expr| expr.evaluate_row(&|_| Value::Null)),
                     ty,
                 );

@@ -216,14 +216,17 @@ fn a_side_whose_copies_could_disagree_is_computed_once() {
             SELECT k, k * one::numeric AS size FROM generate_series(1, 25000) k, (VALUES ('1.0'), ('1.00')) AS ones (one);
         CREATE TABLE labels DISTRIBUTED REPLICATED AS SELECT size, size::text AS label FROM sizes WHERE k <= 100";
     client.execute(tables).unwrap();
+    // A group always shows the spelling with the most places, so its copies cannot disagree.
+    for (groups, on, matches) in [
+        ("SELECT k, min(size) AS size FROM sizes GROUP BY k", "g.size::text = label", "100"),
+        ("SELECT k, size FROM sizes GROUP BY k, size", "g.size::text = label", "100"),
+        ("SELECT k, max(size) AS size FROM sizes GROUP BY k HAVING max(size)::text LIKE '%.0'", "g.size = l.size", "0"),
+    ] {
+        let query = format!("SELECT count(*), count(g.size) FROM labels l LEFT JOIN ({groups}) g ON {on}");
+        let answer = client.execute(&format!("SET shrink_thresholds = 64; {query}")).unwrap();
+        assert_eq!(answer.golden_rows(), [["200", matches]]);
+    }
     for (groups, on, is_computed_twice) in [
-        ("SELECT k, min(size) AS size FROM sizes GROUP BY k", "g.size::text = label", false),
-        ("SELECT k, size FROM sizes GROUP BY k, size", "g.size::text = label", false),
-        (
-            "SELECT k, max(size) AS size FROM sizes GROUP BY k HAVING max(size)::text LIKE '%.0'",
-            "g.size = l.size",
-            false,
-        ),
         ("SELECT k, min(size) OVER (PARTITION BY k) AS size FROM sizes", "g.size::text = label", false),
         (
             "SELECT k, size, row_number() OVER (PARTITION BY k ORDER BY size) AS place FROM sizes",
