@@ -41,6 +41,7 @@ fn call(function: &Function, mut args: Vec<Expr>) -> Option<Expr> {
         (Function::Cast, [_, to]) => Some(to.ty()).and_then(|to| args.remove(0).cast(to).ok()),
         (Function::In(_), [arg]) | (Function::OnlyRow, [arg, _]) if !arg.ty().is_integer() => None,
         (Function::Spelled, [_, places @ ..]) if places.iter().any(|place| place.ty() != Type::Text) => None,
+        (Function::Place, [_, order @ ..]) if order.iter().any(|it| it.literal().is_none_or(Value::is_null)) => None,
         // Only the planner makes it, and without the binder's help.
         (Function::Fails, [_]) => Some(Expr::Call { function: Function::Fails, args, ty: Type::Bool }),
         // The binder spells these otherwise, or gives them no other number of arguments.
@@ -55,7 +56,8 @@ fn signatures(function: &Function) -> Vec<Vec<Type>> {
         let types = if length > 2 { COMMON_TYPES.to_vec() } else { all_types() };
         std::iter::repeat_n(types, length).multi_cartesian_product()
     };
-    let columns = |types: &[Type]| types.iter().enumerate().map(|(place, ty)| column(place, *ty)).collect();
+    let argument = |(place, ty): (usize, &Type)| if *ty == Type::Bool { true.into() } else { column(place, *ty) };
+    let columns = |types: &[Type]| types.iter().enumerate().map(argument).collect();
     (1..=4).flat_map(of_length).filter(|types| call(function, columns(types)).is_some()).collect()
 }
 
