@@ -29,11 +29,3 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
 - A `SEEK` with a NULL or a division by zero among its first 33 values, though it passes over later ones.
 - `UPDATE … SET (a, b) = (SELECT …)` in a scenario, with `0A000`, which the manual does not list.
-
-## Seed 9 of the simulation's assortment fails
-
-`SEEDS=9..10 cargo test --workspace --lib assortment` fails both tests: "a node removed one of the last copies", while the catalog has a name put back as it was before (`NameAsBefore`). The other 99 seeds pass.
-The same code of `cluster` passed in format 3, so the format's number, which is in every manifest's hash, has probably led the seed another way.
-
-The cause is unknown. A node may have deleted a file that is named. Or one may have believed the false catalog, whose old manifest was rightly collected. Either would be a bug, unless the simulation has made a catalog that cannot be told from the true one.
-Take it for a loss until that is disproved. The test is unchanged.

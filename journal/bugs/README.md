@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1145 are mended, and 53 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1146 are mended, and 53 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -148,6 +148,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1145 are mended
 | [A log that was set aside with acknowledged changes is deleted when the next is set aside](set_aside_log_is_replaced_by_the_next.md) | Each keeps its room until an operator deletes it. |
 | [`SET LOCAL` ends at a `REFRESH CAPTURE`, so a later `DELETE` of the message empties another table](set_local_ends_in_the_midst_of_a_message.md) |  |
 | [`SKIP` passed over a whole file whose lines end in CR](skip_passes_over_a_whole_file_of_cr_lines.md) |  |
+| [A node that has found the catalog damaged goes on deleting by its last view](stale_view_of_a_damaged_catalog_deletes_a_new_writes_files.md) | After one damaged answer, a node reads the state once more, and doubts the proposals that it finds, as it does after a gap. |
 | [A start deleted whatever was in `DATA/scratch`](start_empties_the_scratch_folder.md) |  |
 | [A search path that was given at connection kept its capitals](startup_search_path_keeps_its_case.md) | Whoever relied on `SET search_path = 'a, b'`, or on capitals without quotes at connection, has to write what PostgreSQL wants. |
 | [A store that turned up in another folder was emptied, and two nodes could share one](store_is_judged_by_another_catalog.md) | One more small file, `store/cluster-id`. On a file system that cannot lock a folder, the store stays unlocked. |

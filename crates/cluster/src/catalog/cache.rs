@@ -27,6 +27,8 @@ pub(super) struct Cache {
     pub view: View,
     /// When the heartbeat began that brought the view.
     pub renewed: Option<Moment>,
+    /// When an answer was last not believed. Whoever mends that catalog may put an earlier one in its place.
+    pub refused: Option<Instant>,
     /// The catalog has forgotten nothing since this revision, so later proposals are not in doubt.
     pub watched_from: Revision,
     /// Changes that are newer than the view.
@@ -160,9 +162,10 @@ impl Cache {
         }
     }
 
-    /// `None` once the catalog has had time to forget what the view has.
+    /// `None` once the catalog has had time to forget what the view has, or has not been believed since.
     pub fn remembered_until(&self, now: Moment) -> Option<Instant> {
-        let left = FORGETS_AFTER.mul_f64(LEASE_USED).checked_sub(now.since(self.renewed?))?;
+        let renewed = self.renewed.filter(|renewed| self.refused.is_none_or(|refused| refused < renewed.instant))?;
+        let left = FORGETS_AFTER.mul_f64(LEASE_USED).checked_sub(now.since(renewed))?;
         Some(now.instant + left)
     }
 

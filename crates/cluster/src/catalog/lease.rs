@@ -184,6 +184,11 @@ impl CatalogClient {
         self.cache.lock().renewed = None;
     }
 
+    /// Has the view prove nothing about files until a later heartbeat has come back.
+    pub(super) fn note_refusal(&self) {
+        self.cache.lock().refused = Some(Instant::now());
+    }
+
     /// Whether this node has been retired. One whose admission the catalog has forgotten is off the map too, but joins again.
     pub fn is_struck_off(&self, view: &View) -> bool {
         view.me.is_none() && self.context.standing.lock().member.is_some_and(|member| view.map.has_struck_off(member))

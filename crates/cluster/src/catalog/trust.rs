@@ -257,6 +257,7 @@ impl CatalogClient {
     }
 
     fn refuse(&self, refusal: Refusal) {
+        self.note_refusal();
         // The lease may be from this very catalog, taken before a node that had seen more could mark it.
         if !matches!(refusal, Refusal::Damaged(_)) {
             self.give_up_lease();
