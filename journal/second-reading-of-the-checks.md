@@ -102,7 +102,7 @@ A second reader (a model) who wrote none of these read them, and ran nothing. It
 | `rights.rs` | Lines name what `ALL` gave, and harmless keys are refused too. | It follows the rule. Every query stays, and all refusals. `DELETE FROM calls` is now refused for two reasons, but `secrets.rs` holds a deletion to its `BY`. |
 | `load_dates.rs`, four scripts of `DMY` | Stored casts are refused when they meet an ambiguous value, and no longer when they are made. | It follows the rule. Each text that was refused still is once it is read, but for a range in a sweep, which is now tried only where a part of it is cast. |
 | `voters/histories.rs`, `resume.rs`; four scripts that restart all nodes | A cold start of a few voters takes an operator. | It follows the rule. The model is stricter: it excuses nothing, and says exactly when a power cut resumes. |
-| `computed_twice.slt`, `subquery_tested_before_any_row.slt`, `unread_columns…`, `small_differences…` | Rows became PostgreSQL's errors; `0.00` for `0.0` | Stricter, and the spelling follows the rule. One scenario still demands rows where PostgreSQL fails, as before, and [an open bug](bugs/correlated_materialized_query_skips_an_error.md) has it. |
+| `computed_twice.slt`, `subquery_tested_before_any_row.slt`, `unread_columns…`, `small_differences…` | Rows became PostgreSQL's errors; `0.00` for `0.0` | Stricter, and the spelling follows the rule. One scenario still demanded rows where PostgreSQL fails, until [that was mended](bugs/correlated_materialized_query_skips_an_error.md). |
 | `twin.rs` | It takes the product's order of spellings. | As strict on the kernels. `equal_values.slt` holds that order itself. |
 | Empty Parquet files, nanoseconds, a sweep's parameter, the zone at a start, `LIKE`, unenforced keys, the workbench's numbers | Other outcomes | Each follows its rule, and is as exact. The two deleted tests of unenforced keys have successors. |
 | The other deleted scripts; a refusal's token; the format's number; moved helpers; the fuzzer's fallbacks | | As strict, or stricter. |

@@ -43,3 +43,14 @@ One more pass over what can fail, beneath the groups and sorts that cannot. A me
 
 `current_date` is bound as a literal, so `CASE WHEN current_date > … THEN 1 ELSE 1/0 END` lost its failing branch. To hold the clock in every plan would change the stored ones.
 So a statement with a stable value is bound a second time with it held, only for the errors (`language/src/bind/stable.rs`).
+
+## Correlated subqueries
+
+PostgreSQL runs one anew for each outer row, so two things decide its errors: how much of it one run reads, and which rows ask. Our plan shows the first only before it is decorrelated, and the second only when the whole query is bound.
+So the search runs twice. The first time, the outer columns are parameters, and so count as constants, as they do to PostgreSQL. What it finds waits in a join that nothing reads, and no stored plan changes.
+
+Of 69 statements of this and three further kinds, 0.6 had missed an error in over half. It now misses none, and fails in none that PostgreSQL answers.
+
+*Wrong guesses.* That the decorrelated query could be searched: a `LIMIT` has become a window by then, and a search a hash join, and both seem to read every row.
+That a subquery is a partner like any other of the rows that ask: `9 IN (… WHERE s.k = o.k)` then checked only the rows with `o.k = 9`.
+That a check which is joined to the answer always runs: the optimiser, the table executor and the gates over terms each had a way to drop it along with an empty answer.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1146 are mended, and 53 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1147 are mended, and 52 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -9,7 +9,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1146 are mended
 |---|---|
 | [A recovered minority deletes the files of a commit that the majority goes on to make](recovered_minority_deletes_a_commit_in_flight.md) | lost |
 | [A voter that its full disk has stopped, or that logs unseen, may name deleted files](voters_log_that_nobody_can_ask_names_deleted_files.md) | lost |
-| [Some errors in rows that no answer needs still go unraised](correlated_materialized_query_skips_an_error.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
@@ -239,6 +238,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1146 are mended
 | [Under ROLLUP, an expression over a key that is a constant date differed in the totals](constant_date_in_a_rollup.md) |  |
 | [A total showed NULL for a constant expression that contains a key](constant_key_of_a_rollup_hides_its_uses.md) |  |
 | [Deleted rows left a remainder in a corrected sum over two windows](correction_over_two_windows_leaves_a_remainder.md) | Further sort keys for each window after the first. |
+| [Some errors in rows that no answer needs still went unraised](correlated_materialized_query_skips_an_error.md) | A one-time test that can fail is computed twice. An older capture with a member that can fail in a list falls into doubt at the upgrade. |
 | [A correlated subquery failed on rows that match no outer row](correlated_subquery_fails_on_other_keys.md) | The second try reads the outer rows once more. An `EXISTS` may now answer where PostgreSQL's plan, a semi join, fails. |
 | [count_changes gave a notice twice, once for two statements, or not at all](count_changes_repeats_or_omits_notices.md) | With `count_changes` on, a sweep is never in one plan. |
 | [A crash leaves `REVOKE role FROM a, b, …` half done for good](crash_leaves_a_revoke_half_done.md) | A statement can name only as many members as one commit takes, which is about a thousand. It gets `54000` beyond that. |

@@ -21,7 +21,7 @@ What is left depends on which side of a join PostgreSQL begins, and on whether t
 
 **Reopened.** [The promise was narrowed](../where-we-stop-following-postgresql.md) to allow it in 0.4, and the partial fix above was deleted, so its forms miss their errors again. That mended nothing, and the promise is as before.
 
-**Fix.** In the second try, a [side check](../side-checks.md) makes each test that PostgreSQL is sure to come to, after those that it makes first. [What is left](correlated_materialized_query_skips_an_error.md) has a page of its own.
+**Fix.** In the second try, a [side check](../side-checks.md) makes each test that PostgreSQL is sure to come to, after those that it makes first. [Further forms](correlated_materialized_query_skips_an_error.md) have a page of their own.
 
 **Test.** `golden/side_checks.slt`, `golden/subquery_tested_before_any_row.slt`.
 

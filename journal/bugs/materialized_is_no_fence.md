@@ -16,7 +16,7 @@ by comparisons with constants of which at most one is `=`. The query above then 
 one row of a join or a grouping of 200,000 long rows got `53200` on a node of 256 MiB. Written by hand in a capture, the same fence took a sum of `seconds * rate`
 over 100,000 calls from 21 terms to 100,011. To lose those answers is worse than to miss an error in a row that nobody asks for.
 
-**Fix.** A [side check](../side-checks.md) computes what can fail in the query, for all its rows, and leaves the answer its plan. [What is left](correlated_materialized_query_skips_an_error.md) has a page of its own.
+**Fix.** A [side check](../side-checks.md) computes what can fail in the query, for all its rows, and leaves the answer its plan. [Further forms](correlated_materialized_query_skips_an_error.md) have a page of their own.
 
 **Test.** `golden/side_checks.slt`, `golden/unread_columns_of_a_materialised_query.slt`.
 

@@ -23,7 +23,7 @@ from which the plan no longer tells it apart. That was not mended.
 
 **Reopened.** [The promise was narrowed](../where-we-stop-following-postgresql.md) to allow it in 0.4, and the partial fix above was deleted, so its forms miss their errors again. That mended nothing, and the promise is as before.
 
-**Fix.** A [side check](../side-checks.md) computes such columns, and the aggregates of an `IN` or `EXISTS`. [What is left](correlated_materialized_query_skips_an_error.md) has a page of its own.
+**Fix.** A [side check](../side-checks.md) computes such columns, and the aggregates of an `IN` or `EXISTS`. [Further forms](correlated_materialized_query_skips_an_error.md) have a page of their own.
 
 **Test.** `golden/side_checks.slt`, `golden/unread_columns_of_a_materialised_query.slt`.
 

@@ -34,7 +34,7 @@ pub use optimize::{factored, optimize, prune, without_aliases};
 pub use pairing::Pairing;
 pub use plan::{Fresh, JoinKind, Plan, SortKey, Vary, Window};
 pub use selection::Selection;
-pub use side_checks::WholeParts;
+pub use side_checks::{Unnesting, WholeParts};
 pub use source::{ColumnStatistics, Distribution, Source, Sources, Statistics};
 pub use stage::{Goal, Runs, Stage, Staged, is_steady, stage, stage_towards};
 pub use subsume::{Subsumption, subsume};

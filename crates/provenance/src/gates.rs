@@ -48,7 +48,7 @@ fn is_failing_subquery(plan: &Plan, side: usize) -> bool {
         JoinKind::Left => side == 1 && is_aggregate(input),
         _ => side == 1 && kind.is_existence_test(),
     };
-    is_subquery && (input.can_fail() || fails_in_join(plan, side))
+    is_subquery && !input.is_due_check() && (input.can_fail() || fails_in_join(plan, side))
 }
 
 /// Whether the join's conditions can fail on the rows of that side alone.

@@ -25,7 +25,7 @@ use exact::{Expr, Result};
 pub use prune::prune;
 
 use self::region::Region;
-use crate::{Fresh, Plan, Source, Sources};
+use crate::{Fresh, JoinKind, Plan, Source, Sources};
 
 /// Pushes conditions down, turns products into joins, orders the joins with the largest input leftmost, and prunes.
 /// The result has the same columns in the same order. Parameters and `Vary` may be present.
@@ -63,7 +63,11 @@ impl Optimizer<'_> {
     fn filtered(self, plan: Plan, conditions: Vec<Expr>) -> Result<Plan> {
         let columns = plan.columns();
         let region = Region::of(plan.filter(conditions), self)?;
-        if region.is_empty() { Ok(Plan::Values { columns, rows: vec![] }) } else { order::assemble(region, self) }
+        if !region.is_empty() {
+            return order::assemble(region, self);
+        }
+        let beside = |rows: Plan, check| rows.join(JoinKind::Anti, check, vec![]);
+        Ok(region.checks_above_no_rows().fold(Plan::Values { columns, rows: vec![] }, beside))
     }
 
     /// As [`Optimizer::filtered`], for an operator that bounds a region.

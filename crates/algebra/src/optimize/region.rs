@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use exact::{Column, Columns, Expr, Function, Result};
+use itertools::Itertools;
 
 use super::Optimizer;
 use super::conditions::{self, conjuncts, guards_first, reads_only, rejects_nulls, substituted};
@@ -80,6 +81,20 @@ impl<'a> Region<'a> {
     /// Whether a condition is constant. Those that are true were never kept.
     pub fn is_empty(&self) -> bool {
         self.items.iter().any(|item| matches!(item.action, Action::Condition(Expr::Literal(..))))
+    }
+
+    /// Of an empty region, the side checks that stand above every constant condition. Only a scenario can have put one below them.
+    pub fn checks_above_no_rows(self) -> impl Iterator<Item = Plan> {
+        let constants =
+            Vec::from_iter(self.items.iter().positions(|item| matches!(item.condition(), Some(Expr::Literal(..)))));
+        self.items.into_iter().filter_map(move |item| match item.action {
+            Action::Attach { right, .. }
+                if right.is_due_check() && constants.iter().all(|at| item.items_below.contains(at)) =>
+            {
+                Some(right)
+            }
+            _ => None,
+        })
     }
 
     /// All of `above` will be demanded of the plan's rows.

@@ -22,6 +22,23 @@ pub(super) fn check_of(rows: &Plan, values: &[Column]) -> Result<Option<Plan>> {
     Ok(check.can_fail().then(|| check.renumbered(&mut Fresh::default())))
 }
 
+/// What the counts of a check that is known to be due are compared with. None is below it either.
+pub(super) fn due() -> Expr {
+    Expr::Literal(Value::Int(i64::MIN + 1), Type::Int8)
+}
+
+/// The same check, which says that it is due.
+pub(super) fn as_due(mut check: Plan) -> Plan {
+    let mut top = &mut check;
+    while let Plan::Keep { input, .. } = top {
+        top = input;
+    }
+    for condition in top.exprs_mut() {
+        condition.replace(&mut |part| part.literal().map(|_| due()));
+    }
+    check
+}
+
 /// Values that fail where this one does. A quotient fails by its divisor, so a capture need not keep a term for each dividend.
 fn with_few_dividends(value: Expr) -> Vec<Expr> {
     use Function::{Abs, Canonical, Case, Divide, Equal, IsNull, Modulo, Negate, Round, Truncate};

@@ -18,10 +18,11 @@
 //!
 //! The second try also keeps a [one-time test](crate::one_time) from failing over no rows. So each that can fail is a part too.
 //!
-//! [`search`] finds the parts, [`needs`] what they need, and [`least_work`] makes their checks.
+//! [`search`] finds the parts, [`needs`] what they need, and [`least_work`] makes their checks. [`per_row`] has those of correlated subqueries.
 
 mod least_work;
 mod needs;
+mod per_row;
 mod search;
 mod tests_and_limits;
 
@@ -29,6 +30,7 @@ use std::collections::BTreeMap;
 
 use exact::{Column, Columns, Expr, Result, Type, Value};
 
+pub use self::per_row::Unnesting;
 use crate::gate::{GROWTH_OPERATORS_MAX, if_empty, operators};
 use crate::{Fresh, JoinKind, Plan, prune};
 
@@ -36,12 +38,14 @@ use crate::{Fresh, JoinKind, Plan, prune};
 const CHECKS_MAX: usize = 64;
 
 /// What only the binder knows of the way in which PostgreSQL runs a query.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct WholeParts {
     /// The queries that it computes by themselves, each by a column that its top operator defines, with all that it computes of them.
     pub outputs: BTreeMap<Column, Vec<Column>>,
     /// The marks of the joins that are only there to hold such a query.
     pub holders: Columns,
+    /// The marks of the joins that hold the checks of a correlated subquery. Each has the columns of its answer, if that may go unread.
+    pub per_row: BTreeMap<Column, Vec<Column>>,
     /// Whether some `LIMIT` has no `ORDER BY`. A sort below a limit may then be one that only we make.
     pub has_unsorted_limit: bool,
 }
@@ -150,6 +154,7 @@ impl Checks {
     fn join_to(self, plan: &mut Plan, fresh: &mut Fresh) {
         for (tries, check) in self.0 {
             let mark = Expr::Literal(Value::Text(tries.mark().into()), Type::Text);
+            let check = if tries == Tries::Both { least_work::as_due(check) } else { check };
             let check = check.renumbered(fresh).extend(fresh.column(Type::Text), mark);
             *plan = plan.take().join(JoinKind::Anti, check, vec![]);
         }
@@ -170,11 +175,20 @@ fn remove(plan: &mut Plan, take: &mut dyn FnMut(Tries, Plan), go: fn(Tries) -> b
 
 impl Plan {
     /// The same rows, with the side checks of a query that has just been bound.
-    pub fn with_side_checks(mut self, whole: &WholeParts, fresh: &mut Fresh) -> Result<Plan> {
-        let (parts, mut checks) = (search::parts(&self, whole)?, Checks::default());
+    ///
+    /// If it `is_captured`, a scenario may have only terms, and no second try. So the checks of its tests ask at once whether they are due.
+    pub fn with_side_checks(
+        mut self,
+        whole: &WholeParts,
+        binder: &mut dyn Unnesting,
+        is_captured: bool,
+    ) -> Result<Plan> {
+        let (parts, mut checks) = (search::parts(&self, whole, binder)?, Checks::default());
+        self = self.without_checks_for_outer_rows(whole);
         let is_computed = |check: &Plan| parts.iter().any(|part| part.is_computed && part.check == *check);
-        for search::Part { check, needs, .. } in &parts {
-            if !is_computed(check) {
+        for search::Part { check, needs, is_a_test, .. } in &parts {
+            let asks_at_once = is_captured && *is_a_test && !needs.is_empty();
+            if !is_computed(check) && !asks_at_once {
                 let is_sure = parts.iter().any(|part| part.needs.is_empty() && part.check == *check);
                 checks.add(if is_sure { Tries::Both } else { Tries::First }, check.clone());
                 if is_sure {
@@ -186,11 +200,24 @@ impl Plan {
                 |rows: Plan, next: &Plan| rows.join(JoinKind::Semi, next.renumbered(&mut own).keep(vec![]), vec![]);
             let needed = prune(needs.iter().fold(Plan::unit(), &mut then));
             if needed.may_be_a_gate() {
-                checks.add(Tries::Second, then(needed, check));
+                let later = Checks(vec![(Tries::Second, then(needed, check))]);
+                let own = if asks_at_once { later.gated()? } else { later };
+                own.0.into_iter().for_each(|(tries, check)| checks.add(tries, check));
             }
         }
-        checks.put_beside(&mut self, fresh);
+        checks.put_beside(&mut self, binder.fresh());
         Ok(self)
+    }
+
+    /// Whether it is a side check that fails only where PostgreSQL does. That shows even once its mark is gone, as in a residual.
+    pub fn is_due_check(&self) -> bool {
+        match self {
+            Plan::Keep { input, .. } | Plan::Extend { input, .. } => input.is_due_check(),
+            Plan::Filter { conditions, .. } => {
+                conditions.iter().any(|it| it.contains(&|part| *part == least_work::due()))
+            }
+            _ => false,
+        }
     }
 
     /// The plan without its side checks, which decide only whether it fails.

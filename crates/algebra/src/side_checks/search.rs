@@ -4,13 +4,16 @@
 //! and values that PostgreSQL plans together. Wherever it cannot tell, it errs towards no check.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use exact::{Column, Columns, Expr, Fold, Function, Result, Value};
 
-use super::WholeParts;
 use super::least_work::check_of;
 use super::needs::{Conditions, conjuncts};
-use super::tests_and_limits::{Test, if_fewer, if_nothing_matches, is_total, passing_over_failures};
+use super::tests_and_limits::{
+    Test, if_every_row_fails, if_fails, if_fewer, if_nothing_matches, is_total, passing_over_failures,
+};
+use super::{Unnesting, WholeParts, per_row};
 use crate::gate::{is_gate, is_subquery};
 use crate::optimize::{rejects_nulls, substituted};
 use crate::{JoinKind, Plan, SafeColumns, join_keys};
@@ -24,14 +27,18 @@ pub(super) struct Part {
     pub needs: Vec<Plan>,
     /// Whether a first try computes it for the answer anyway.
     pub is_computed: bool,
+    pub is_a_test: bool,
 }
 
-pub(super) fn parts(plan: &Plan, whole: &WholeParts) -> Result<Vec<Part>> {
-    let has_failing_test = |node: &Plan| Test::at(node).is_some_and(|test| test.can_fail());
-    if whole.outputs.is_empty() && !plan.contains(&has_failing_test) {
+fn has_failing_test(node: &Plan) -> bool {
+    Test::at(node).is_some_and(|test| test.can_fail())
+}
+
+pub(super) fn parts(plan: &Plan, whole: &WholeParts, binder: &mut dyn Unnesting) -> Result<Vec<Part>> {
+    if whole.outputs.is_empty() && whole.per_row.is_empty() && !plan.contains(&has_failing_test) {
         return Ok(vec![]);
     }
-    let mut search = Search { whole, read: plan.columns().into_iter().collect(), parts: vec![] };
+    let mut search = Search { whole, binder, read: plan.columns().into_iter().collect(), parts: vec![] };
     search.block(plan, Demand::default())?;
     Ok(search.parts)
 }
@@ -132,10 +139,21 @@ struct Block<'p> {
     inputs: Vec<Input<'p>>,
     /// In the order in which they are made.
     tests: Vec<Test<'p>>,
+    holders: Vec<Holder<'p>>,
+}
+
+/// A join that holds the checks of a correlated subquery.
+struct Holder<'p> {
+    join: &'p Plan,
+    /// The conditions above it.
+    conditions: Vec<Expr>,
+    /// The places of the block's inputs that lie below it, or belong to its subquery.
+    inputs: Range<usize>,
 }
 
 struct Search<'w> {
     whole: &'w WholeParts,
+    binder: &'w mut dyn Unnesting,
     /// The columns that the operators so far need.
     read: Columns,
     parts: Vec<Part>,
@@ -151,9 +169,10 @@ impl<'w> Search<'w> {
                 // A search that finds a match may end before the row that fails.
                 let searches = test.0.iter().filter_map(|node| if_nothing_matches(node)).filter(Plan::can_fail);
                 own.tests.extend(searches.map(|search| passing_over_failures(search, false)));
-                // The gates of its guards ask for a row even in a first try.
-                let is_computed = !test.alone(0).contains(&is_gate);
-                self.note(check_of(&test.alone(0), &[])?, &own, is_computed);
+                // The answer need not compute a test that no row meets.
+                let first = self.parts.len();
+                self.note(check_of(&test.alone(0).without_checks_for_outer_rows(self.whole), &[])?, &own, false);
+                self.parts[first..].iter_mut().for_each(|part| part.is_a_test = true);
             }
             for (place, join) in test.0.iter().enumerate().filter(|(_, node)| !is_gate(node)) {
                 let Plan::Join { right, .. } = join else { continue };
@@ -166,6 +185,10 @@ impl<'w> Search<'w> {
             }
             demand.tests.push(passing_over_failures(test.alone(0), false));
         }
+        for holder in &block.holders {
+            self.for_each_row(holder, &block, &demand)?;
+        }
+        self.whichever_comes_first(&block, &demand)?;
         for input in &block.inputs {
             let mut own = demand.clone();
             let others = block.inputs.iter().filter(|other| other.is_required && !std::ptr::eq(*other, input));
@@ -189,6 +212,59 @@ impl<'w> Search<'w> {
         Ok(())
     }
 
+    /// Notes a held check, for the rows that are sure to ask for its subquery.
+    fn for_each_row(&mut self, holder: &Holder, block: &Block, demand: &Demand) -> Result<()> {
+        let Plan::Join { left, right: chain, on: guards, .. } = holder.join else { unreachable!("a holder is a join") };
+        if demand.extent != Extent::All || demand.conditions.iter().any(|condition| condition.literal().is_some()) {
+            return Ok(());
+        }
+        let others = block.inputs.iter().enumerate().filter(|(at, it)| it.is_required && !holder.inputs.contains(at));
+        let others = others.map(|(_, input)| input.rows).chain(demand.partners.iter().copied());
+        let inputs = Vec::from_iter(others.chain([&**left]));
+        // Nothing follows from those that reach into the subquery, which is tested only for a row that asks.
+        let known = Columns::from_iter(inputs.iter().flat_map(|rows| rows.columns()));
+        let conditions = holder.conditions.iter().chain(&demand.conditions).filter(|it| it.columns().is_subset(&known));
+        let Some(mut needs) = Conditions::of(&Vec::from_iter(conditions.cloned())).needs(&inputs) else {
+            return Ok(());
+        };
+        let own = left.columns();
+        let place = needs.iter().position(|rows| own.first().is_some_and(|first| rows.columns().contains(first)));
+        let Some(place) = place else { return Ok(()) };
+        let asking = needs.remove(place).without_checks_for_outer_rows(self.whole).filter(guards.clone());
+        let check = check_of(&per_row::for_rows(asking, chain, self.binder)?, &[])?;
+        let mut demand = Demand { conditions: vec![], partners: vec![], ..demand.to_the_end() };
+        demand.tests.append(&mut needs);
+        self.note(check, &demand, false);
+        Ok(())
+    }
+
+    /// Of inputs that each fail as soon as they are begun, PostgreSQL begins one, though none has a row.
+    fn whichever_comes_first<'p>(&mut self, block: &Block<'p>, demand: &Demand<'p>) -> Result<()> {
+        let required = Vec::from_iter(block.inputs.iter().filter(|input| input.is_required));
+        let (tested, others): (Vec<&Input>, Vec<_>) =
+            required.iter().partition(|input| input.attached_by.is_none() && input.rows.contains(&has_failing_test));
+        if tested.len() < 2 {
+            return Ok(());
+        }
+        let mut demand = demand.clone();
+        demand.partners.extend(others.iter().map(|other| other.rows));
+        for input in &tested[1..] {
+            let first = self.parts.len();
+            self.input(input.rows, demand.clone())?;
+            let failures = self.parts.drain(first..).map(|part| {
+                let then =
+                    |rows: Plan, next: Plan| rows.join(JoinKind::Semi, next.renumbered(self.binder.fresh()), vec![]);
+                part.needs.into_iter().chain([if_fails(&part.check)]).fold(Plan::unit(), then)
+            });
+            let inputs = Vec::from_iter(failures);
+            if inputs.is_empty() {
+                return Ok(());
+            }
+            demand.tests = vec![Plan::Union { inputs, columns: vec![] }];
+        }
+        self.input(tested[0].rows, demand)
+    }
+
     /// Takes a block apart, and adds its conditions to the demand.
     fn gather<'p>(&mut self, plan: &'p Plan, demand: &mut Demand<'p>, block: &mut Block<'p>) {
         if let Some(test) = Test::at(plan) {
@@ -210,6 +286,16 @@ impl<'w> Search<'w> {
                 demand.conditions.extend(conditions.iter().cloned().flat_map(conjuncts));
                 self.gather(input, demand, block);
             }
+            Plan::Join { kind: JoinKind::Mark(mark), left, .. } if let Some(answer) = self.whole.per_row.get(mark) => {
+                let is_asked = answer.is_empty() || answer.iter().any(|column| self.read.contains(column));
+                let (conditions, first) = (demand.conditions.clone(), block.inputs.len());
+                self.gather(left, demand, block);
+                block.holders.extend(is_asked.then_some(Holder {
+                    join: plan,
+                    conditions,
+                    inputs: first..block.inputs.len(),
+                }));
+            }
             Plan::Join { kind, left, right, on } => {
                 let is_never_padded =
                     |side: &Plan| demand.conditions.iter().any(|it| rejects_nulls(it, &side.columns()));
@@ -229,13 +315,23 @@ impl<'w> Search<'w> {
                     demand.conditions.extend(on.iter().cloned().flat_map(conjuncts));
                 }
                 self.gather(left, demand, block);
+                let held = std::iter::successors(Some(&**left), |node| node.each_input().next());
+                let held = held.zip(block.holders.iter().rev()).take_while(|(node, it)| std::ptr::eq(*node, it.join));
+                let own = block.holders.len() - held.count()..block.holders.len();
                 if is_inner {
-                    return self.gather(right, demand, block);
+                    self.gather(right, demand, block);
+                }
+                // A subquery is no partner of the rows that ask for it.
+                let end = block.inputs.len() + usize::from(!is_inner);
+                block.holders[own].iter_mut().for_each(|holder| holder.inputs.end = end);
+                if is_inner {
+                    return;
                 }
                 if *kind == JoinKind::Semi {
                     // PostgreSQL pulls such a subquery up, with its one-time tests.
                     let mut own = Block::default();
-                    Search { read: right.columns().into_iter().collect(), parts: vec![], ..*self }.gather(
+                    let read = right.columns().into_iter().collect();
+                    Search { whole: self.whole, binder: self.binder, read, parts: vec![] }.gather(
                         right,
                         &mut Demand::default(),
                         &mut own,
@@ -342,8 +438,18 @@ impl<'w> Search<'w> {
     }
 
     fn whole_part(&mut self, plan: &Plan, outputs: &[Column], mut demand: Demand) -> Result<()> {
+        let plan = &plan.clone().without_checks_for_outer_rows(self.whole);
         let columns = Columns::from_iter(plan.columns());
         let outputs = Vec::from_iter(outputs.iter().copied().filter(|column| columns.contains(column)));
+        if demand.is_in_a_subquery
+            && demand.is_under_a_limit
+            && let Some(all_fail) = if_every_row_fails(plan)
+        {
+            // However soon a search ends, it takes a row.
+            let mut own = demand.clone();
+            own.tests.push(all_fail);
+            self.note(check_of(plan, &outputs)?, &own, false);
+        }
         let safe = SafeColumns::of(plan);
         let is_read = outputs.iter().all(|column| self.read.contains(column) || !safe.can_fail(&(*column).into()));
         let is_computed = if let Plan::Aggregate { keys, aggregates, .. } = plan {
@@ -377,7 +483,9 @@ impl<'w> Search<'w> {
         if let Some(check) = check.filter(|_| !is_ruled_out)
             && let Some(needs) = demand.needs()
         {
-            self.parts.push(Part { check, needs, is_computed });
+            let bare = |plan: Plan| plan.without_checks_for_outer_rows(self.whole);
+            let needs = needs.into_iter().map(bare).collect();
+            self.parts.push(Part { check, needs, is_computed, is_a_test: false });
         }
     }
 }

@@ -56,11 +56,7 @@ pub(super) fn passing_over_failures(mut test: Plan, is_searched: bool) -> Plan {
         // These take all their rows before they give one.
         let is_searched =
             is_searched && !matches!(plan, Plan::Aggregate { .. } | Plan::Sort { .. } | Plan::Window { .. });
-        for value in plan.exprs_mut().into_iter().filter(|value| (is_searched || is_search) && value.can_fail()) {
-            let fails = Expr::Call { function: Function::Fails, args: vec![value.clone()], ty: Type::Bool };
-            let ty = value.ty();
-            *value = Expr::Call { function: Function::Case, args: vec![fails, Expr::null(ty), value.clone()], ty };
-        }
+        plan.exprs_mut().into_iter().filter(|value| (is_searched || is_search) && value.can_fail()).for_each(pass_over);
         for (place, input) in plan.inputs_mut().into_iter().enumerate() {
             descend(input, is_searched || (is_search && place == 1));
         }
@@ -120,4 +116,55 @@ pub(super) fn if_fewer(rows: &Plan, count: &Expr) -> Result<Plan> {
     let reaches_it = Expr::call(Function::GreaterOrEqual, vec![found.into(), count.clone()])?;
     let falls_short = Expr::call(Function::Not, vec![Expr::call(Function::Same, vec![reaches_it, true.into()])?])?;
     Ok(rows.aggregate(vec![], vec![(found, Aggregate::count_rows())]).filter(vec![falls_short]))
+}
+
+/// A plan with a row if some value of this one fails. Each is tried on the rows that are left once the failures below it are passed over.
+pub(super) fn if_fails(plan: &Plan) -> Plan {
+    let fails = |value: &Expr| Expr::Call { function: Function::Fails, args: vec![value.clone()], ty: Type::Bool };
+    let mut passing = plan.clone();
+    let (mut inputs, mut fresh) = (vec![], Fresh::default());
+    passing.walk_mut(&mut |node| {
+        let values = Vec::from_iter(node.exprs().into_iter().cloned());
+        let are_conditions = matches!(node, Plan::Filter { .. } | Plan::Join { .. });
+        let failing = if are_conditions { vec![Expr::all(values)] } else { values };
+        let failing = Vec::from_iter(failing.iter().filter(|value| value.can_fail()).map(fails));
+        if !failing.is_empty() && !matches!(node, Plan::Join { .. }) {
+            let rows = node.each_input().next().cloned().unwrap_or_else(Plan::unit);
+            inputs.push(prune(rows.filter(vec![Expr::any(failing)]).keep(vec![])).renumbered(&mut fresh));
+        } else if let (false, Plan::Join { left, right, .. }) = (failing.is_empty(), &*node) {
+            let pairs = Plan::clone(left).join(JoinKind::Semi, Plan::clone(right), failing);
+            inputs.push(prune(pairs.keep(vec![])).renumbered(&mut fresh));
+        }
+        node.exprs_mut().into_iter().filter(|value| value.can_fail()).for_each(pass_over);
+    });
+    if inputs.is_empty() {
+        Plan::Values { columns: vec![], rows: vec![] }
+    } else {
+        Plan::Union { inputs, columns: vec![] }
+    }
+}
+
+/// Makes a value NULL where it would fail.
+fn pass_over(value: &mut Expr) {
+    let fails = Expr::Call { function: Function::Fails, args: vec![value.clone()], ty: Type::Bool };
+    let ty = value.ty();
+    *value = Expr::Call { function: Function::Case, args: vec![fails, Expr::null(ty), value.clone()], ty };
+}
+
+/// A plan with a row unless some row of this one gets its last values without an error. Absent if those cannot fail.
+pub(super) fn if_every_row_fails(mut plan: &Plan) -> Option<Plan> {
+    let mut values = vec![];
+    while let Plan::Extend { input, .. } | Plan::Keep { input, .. } = plan {
+        values.extend(plan.defines().into_iter().zip(plan.exprs()));
+        plan = input;
+    }
+    let sound = values.iter().rfold(passing_over_failures(plan.clone(), true), |rows, (column, value)| {
+        let fails = Expr::Call { function: Function::Fails, args: vec![(*value).clone()], ty: Type::Bool };
+        let succeeds = Expr::Call { function: Function::Not, args: vec![fails], ty: Type::Bool };
+        let mut passed = (*value).clone();
+        pass_over(&mut passed);
+        rows.filter(vec![succeeds]).extend(*column, passed)
+    });
+    let can_fail = values.iter().any(|(_, value)| value.can_fail());
+    can_fail.then(|| Plan::unit().join(JoinKind::Anti, prune(sound.keep(vec![])), vec![]))
 }

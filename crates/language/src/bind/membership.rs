@@ -230,7 +230,8 @@ impl Binder<'_> {
         let suggested = common.or(value.ty()).unwrap_or(Type::Text);
         let mut value = self.typing.typed(value, suggested)?;
         let (mut constants, mut others) = (Vec::with_capacity(members.len()), Vec::new());
-        let listable = comparison == Function::Equal && common.is_some() && members.len() > 1 && !suggested.is_float();
+        let is_a_list = members.len() > 1;
+        let listable = comparison == Function::Equal && common.is_some() && is_a_list && !suggested.is_float();
         for member in members {
             let member = self.typing.typed(member, suggested)?;
             let fixed = listable && !member.contains(&|part| matches!(part, Expr::Column(_) | Expr::Parameter(..)));
@@ -241,9 +242,12 @@ impl Binder<'_> {
                 other => others.push(other),
             }
         }
-        // PostgreSQL computes the whole list for a row, so a stable member that may fail has to come first.
-        let fails = |member: &&Expr| member.columns().is_empty() && self.typing.estimated((*member).clone()).is_err();
-        let failing: Vec<_> = others.iter().filter(|_| listable).filter(fails).cloned().collect();
+        // PostgreSQL computes the whole list for a row, so a member that may fail has to come first.
+        let fails = |member: &&Expr| match member.columns().is_empty() {
+            true => listable && self.typing.estimated((*member).clone()).is_err(),
+            false => is_a_list && self.subqueries.may_fail(member),
+        };
+        let failing: Vec<_> = others.iter().filter(fails).cloned().collect();
         // Two NULLs are a list to PostgreSQL as well, so it computes the value.
         if listable && constants.is_empty() && others.iter().filter(|it| it.literal().is_some()).count() > 1 {
             constants.push(Value::Null);
@@ -263,8 +267,8 @@ impl Binder<'_> {
         }
         // No member differs from itself, so this is false unless it fails.
         let has_subquery = matches.iter().any(|it| self.subqueries.has_subquery(it));
-        for member in failing {
-            let differs = Expr::call(Function::NotEqual, vec![member.clone(), member])?;
+        for member in failing.into_iter().rev() {
+            let differs = Expr::call(Function::NotEqual, vec![self.builder.copy_expr(&member)?, member])?;
             if has_subquery {
                 // It may turn out a constant, which PostgreSQL does not know, and an `OR` with a true one is folded away.
                 matches = vec![boolean_call(Function::Case, vec![differs, true.into(), Expr::any(matches)])];

@@ -364,6 +364,10 @@ impl<'a> Binder<'a> {
 
     /// Only the `needed` ones of its columns will be read.
     fn finish_plan_for(&mut self, plan: Plan, needed: Vec<exact::Column>) -> Result<Plan> {
+        let is_traced = self.builder.is_for_tracing || self.marking.is_some();
+        // What is traced has been answered already.
+        let is_checked = !is_traced && !self.typing.describing;
+        let plan = if is_checked { plan } else { plan.without_checks_for_outer_rows(&self.builder.whole) };
         let plan = self.without_lacking_columns(plan, needed)?;
         exact::ZoneRules::note(|rules| plan.zone_rules(rules));
         let is_captured = self.typing.parameters.is_some();
@@ -377,9 +381,7 @@ impl<'a> Binder<'a> {
             check_planned_constants(&plan)?;
         }
         let plan = self.builder.finished(plan, is_captured)?;
-        // What is traced has been answered already.
-        let is_traced = self.builder.is_for_tracing || self.marking.is_some();
-        let plan = if is_traced { plan } else { self.builder.with_side_checks(plan)? };
+        let plan = if is_checked { self.builder.with_side_checks(plan, is_captured)? } else { plan };
         // A capture stores its plan. One that is traced or relaxed may be asked for columns that nothing reads.
         let is_stored_as_it_is = is_captured && !self.switches.is_relaxing() && !self.builder.is_for_tracing;
         Ok(if is_stored_as_it_is && self.builder.has_followed_a_recipe { algebra::prune(plan) } else { plan })

@@ -82,7 +82,9 @@ impl Binder<'_> {
     /// A subquery that is only asked for a match. PostgreSQL still computes every aggregate of its own, for every group.
     fn subquery_with_all_groups(&mut self, query: &ast::Query) -> Result<BoundQuery> {
         let rows = self.subquery(query)?;
-        if let (ast::SetExpr::Select(_), Some(first)) = (&*query.body, self.last_aggregates.first()) {
+        if let (ast::SetExpr::Select(_), Some(first)) = (&*query.body, self.last_aggregates.first())
+            && rows.plan.check().is_ok()
+        {
             self.builder.note_whole(&rows.plan, *first, self.last_aggregates.clone());
         }
         Ok(rows)
@@ -90,7 +92,7 @@ impl Binder<'_> {
 
     fn stand_in(&mut self, ty: Type, plan: Plan, question: SubqueryKind) -> Column {
         let column = self.builder.column(ty);
-        self.subqueries.add(column, plan, question);
+        self.subqueries.add(&self.builder, column, plan, question);
         column
     }
 

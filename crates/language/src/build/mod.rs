@@ -165,6 +165,10 @@ impl PlanBuilder {
                 let outputs = outputs.iter().filter_map(|output| renamed.get(output).copied()).collect();
                 self.whole.outputs.insert(copied, outputs);
             }
+            if let Some(answer) = self.whole.per_row.get(&original) {
+                let answer = answer.iter().map(|column| *renamed.get(column).unwrap_or(column)).collect();
+                self.whole.per_row.insert(copied, answer);
+            }
             if self.whole.holders.contains(&original) {
                 self.whole.holders.insert(copied);
             }
@@ -212,18 +216,31 @@ impl PlanBuilder {
         self.repeatable(plan)
     }
 
-    /// Notes that PostgreSQL computes these outputs of the rows whole, if they can fail and read no row outside them.
+    /// Notes that PostgreSQL computes these outputs of the rows whole, if they can fail.
     pub fn note_whole(&mut self, rows: &Plan, mark: Column, outputs: Vec<Column>) {
-        if rows.can_fail() && rows.check().is_ok() {
+        if rows.can_fail() {
             self.whole.outputs.insert(mark, outputs);
         }
     }
 
     /// The finished plan, with a check beside it for each part that PostgreSQL computes though no row needs it.
-    pub fn with_side_checks(&mut self, plan: Plan) -> Result<Plan> {
-        let is_materialised = |first: &Column| self.fences.contains_key(first);
-        self.whole.outputs.retain(|mark, _| self.marks.get(mark).is_none_or(is_materialised));
-        plan.with_side_checks(&self.whole, &mut self.fresh)
+    pub fn with_side_checks(&mut self, plan: Plan, is_captured: bool) -> Result<Plan> {
+        let mut whole = self.whole.clone();
+        whole.outputs.retain(|mark, _| self.is_materialised(*mark));
+        plan.with_side_checks(&whole, self, is_captured)
+    }
+
+    /// Whether the operator is the top of a part that is computed whole, or may turn out to be.
+    fn may_be_whole(&self, node: &Plan) -> bool {
+        let is_whole = |mark: &Column| {
+            self.whole.outputs.contains_key(mark) && (self.is_materialised(*mark) || node.check().is_ok())
+        };
+        node.defines().iter().any(is_whole)
+    }
+
+    /// Whether the part with this mark is computed whole. That of a `WITH` query is known only once it is out of sight.
+    fn is_materialised(&self, mark: Column) -> bool {
+        self.marks.get(&mark).is_none_or(|first| self.fences.contains_key(first))
     }
 
     /// Those of a plan's columns that can break ties. One whose constant fails either fails the statement, or is

@@ -55,8 +55,11 @@ pub struct Subqueries {
 
 impl Subqueries {
     /// Notes a subquery, for whose value this column stands in from now on.
-    pub fn add(&mut self, stand_in: Column, plan: Plan, kind: SubqueryKind) {
-        let plan = if let SubqueryKind::Exists = kind { without_projection(plan) } else { plan };
+    pub fn add(&mut self, builder: &PlanBuilder, stand_in: Column, plan: Plan, kind: SubqueryKind) {
+        let plan = match kind {
+            SubqueryKind::Exists => without_projection_above(plan, &|node| builder.may_be_whole(node)),
+            _ => plan,
+        };
         self.by_stand_in.insert(stand_in, Subquery::Pending { plan, kind });
     }
 
@@ -154,6 +157,18 @@ impl Subqueries {
         }
     }
 
+    /// Whether the expression can fail on some rows, by itself or in a subquery that is not yet attached.
+    pub fn may_fail(&self, expr: &Expr) -> bool {
+        let fails = |stand_in: &Column| match &self.by_stand_in[stand_in] {
+            Subquery::Pending { plan, kind } => {
+                can_fail(plan, &mut kind.clone())
+                    || (may_have_two_rows(plan, kind) && without_projection(plan.clone()) != Plan::unit())
+            }
+            Subquery::Attached(_) => false,
+        };
+        fails_on_rows(expr) || self.stand_ins(expr).iter().any(fails)
+    }
+
     /// How to compute a value of a select list again, if it can fail or is made from one that can.
     pub fn recipe(&self, builder: &PlanBuilder, value: &Expr) -> Option<Recipe> {
         let mut subqueries = Vec::new();
@@ -165,14 +180,10 @@ impl Subqueries {
         let read = self.columns_read(value);
         let is_plain = !subqueries.iter_mut().any(|(_, rows, kind)| can_fail(rows, kind))
             && builder.recipes_of(read.clone()).all(|recipe| recipe.is_plain);
-        let may_have_two_rows = |(_, rows, kind): &(Column, Plan, SubqueryKind)| {
-            matches!(kind, SubqueryKind::Scalar(_))
-                && !matches!(without_projection(rows.clone()), Plan::Aggregate { keys, .. } if keys.is_empty())
-        };
         let is_needed = !is_plain
             || builder.recipes_of(read).next().is_some()
             || fails_on_rows(value)
-            || subqueries.iter().any(may_have_two_rows);
+            || subqueries.iter().any(|(_, rows, kind)| may_have_two_rows(rows, kind));
         is_needed.then(|| Recipe { value: value.clone(), subqueries, is_plain })
     }
 
@@ -210,7 +221,7 @@ impl Subqueries {
         usage: Use,
     ) -> Result<Option<Expr>> {
         let Some(Recipe { value, subqueries, .. }) = builder.recipe_for(plan, column, usage)? else { return Ok(None) };
-        subqueries.into_iter().for_each(|(stand_in, rows, kind)| self.add(stand_in, rows, kind));
+        subqueries.into_iter().for_each(|(stand_in, rows, kind)| self.add(builder, stand_in, rows, kind));
         Ok(Some(value))
     }
 
@@ -408,6 +419,11 @@ fn can_fail(rows: &Plan, kind: &mut SubqueryKind) -> bool {
         || rows.contains(&|node| node.operator_can_fail(&fails_on_rows))
 }
 
+fn may_have_two_rows(rows: &Plan, kind: &SubqueryKind) -> bool {
+    matches!(kind, SubqueryKind::Scalar(_))
+        && !matches!(without_projection(rows.clone()), Plan::Aggregate { keys, .. } if keys.is_empty())
+}
+
 /// Whether the expression reads the column anywhere under an even number of `NOT`s, if it stands under one that `is_even`.
 fn is_affirmed(expr: &Expr, column: Column, is_even: bool) -> bool {
     let is_not = matches!(expr, Expr::Call { function: Function::Not, .. });
@@ -416,7 +432,12 @@ fn is_affirmed(expr: &Expr, column: Column, is_even: bool) -> bool {
 }
 
 /// A plan that has a row exactly when this one does.
-fn without_projection(mut plan: Plan) -> Plan {
+fn without_projection(plan: Plan) -> Plan {
+    without_projection_above(plan, &|_| false)
+}
+
+/// The same, down to the first operator that `stays`.
+fn without_projection_above(mut plan: Plan, stays: &dyn Fn(&Plan) -> bool) -> Plan {
     /// The constants that a count may be, whether or not `WHY NOT` drops it.
     fn always(count: &Expr, test: fn(&Value) -> bool) -> bool {
         match count {
@@ -429,6 +450,7 @@ fn without_projection(mut plan: Plan) -> Plan {
     }
     loop {
         plan = match plan {
+            Plan::Extend { .. } if stays(&plan) => return plan,
             Plan::Keep { input, .. } | Plan::Extend { input, .. } | Plan::Sort { input, .. } => *input,
             Plan::Limit { input, offset, count }
                 if always(&offset, Value::is_null)

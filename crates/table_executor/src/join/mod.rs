@@ -111,6 +111,7 @@ impl Lowering<'_> {
         let join = Join { kind, left, right, keys, rest, wanted: demand.columns };
         let (mut left_tests, mut right_tests) = join.tests_of_sides(&demand.tests);
 
+        let is_tested_once = kind == JoinKind::Anti && on.is_empty();
         let mut probe = None;
         if self.reads_left_first(&join) {
             probe = Some(self.read_left(&join, left_tests.clone(), &mut right_tests).await?);
@@ -121,8 +122,8 @@ impl Lowering<'_> {
                 let probe = self.probe(&join, probe, left_tests).await?;
                 return self.join_by(Method::SortMerge, &join, probe, build, &right_keys);
             }
-            // PostgreSQL computes a subquery only once a row asks for it.
-            Err(error) if error.code.may_depend_on_rows() && kind != JoinKind::Full => {
+            // PostgreSQL computes a subquery only once a row asks for it. A side check is due even if none does.
+            Err(error) if error.code.may_depend_on_rows() && kind != JoinKind::Full && !is_tested_once => {
                 let probe = self.probe(&join, probe, left_tests).await?;
                 return if self.has_rows(probe).await? { Err(error) } else { Ok(join.no_rows()) };
             }

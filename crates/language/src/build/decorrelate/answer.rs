@@ -22,6 +22,15 @@ pub enum SubqueryKind {
 }
 
 impl SubqueryKind {
+    /// The conditions of the row that ends the search, if it is one.
+    fn matching(&self) -> Option<Vec<Expr>> {
+        match self {
+            SubqueryKind::Scalar(_) => None,
+            SubqueryKind::Exists => Some(vec![]),
+            SubqueryKind::Any(comparison) => Some(vec![comparison.clone()]),
+        }
+    }
+
     /// The expression over the subquery's rows, if it has one.
     pub fn expr_mut(&mut self) -> Option<&mut Expr> {
         match self {
@@ -41,6 +50,7 @@ impl Decorrelator<'_> {
         wanted: bool,
     ) -> Result<Plan> {
         let mut on = Vec::new();
+        self.hold_checks(&mut plan, &mut rows, question.matching())?;
         if let SubqueryKind::Any(mut comparison) = question {
             rows = self.inline_projection(rows, &mut comparison);
             if !wanted {
@@ -49,7 +59,7 @@ impl Decorrelator<'_> {
             }
             split_conjuncts(comparison, &mut on);
         }
-        self.dependent_join(plan, if wanted { JoinKind::Semi } else { JoinKind::Anti }, rows, on)
+        self.join_to_each(plan, if wanted { JoinKind::Semi } else { JoinKind::Anti }, rows, on)
     }
 
     /// As [`Decorrelator::answer`], with a plan of its own for each setting of these switches of `WHY NOT`.
@@ -88,7 +98,15 @@ impl Decorrelator<'_> {
     }
 
     /// Joins `rows` to `plan`, keeping each row of `plan` once, and gives the answer for that row.
-    fn answer(&mut self, plan: &mut Plan, rows: Plan, question: SubqueryKind) -> Result<Expr> {
+    fn answer(&mut self, plan: &mut Plan, mut rows: Plan, question: SubqueryKind) -> Result<Expr> {
+        let holders = self.hold_checks(plan, &mut rows, question.matching())?;
+        let outer = if holders.is_empty() { vec![] } else { plan.columns() };
+        let answer = self.joined_answer(plan, rows, question)?;
+        self.note_answer(holders, answer.columns().into_iter().filter(|column| !outer.contains(column)).collect());
+        Ok(answer)
+    }
+
+    fn joined_answer(&mut self, plan: &mut Plan, rows: Plan, question: SubqueryKind) -> Result<Expr> {
         match question {
             SubqueryKind::Exists => self.mark(plan, rows, true.into()),
             SubqueryKind::Any(mut comparison) => {
@@ -162,7 +180,7 @@ impl Decorrelator<'_> {
         let (mark, mut on) = (self.builder.column(Type::Bool), Vec::new());
         let rows = self.gated(plan, rows, &[&condition])?;
         split_conjuncts(condition, &mut on);
-        *plan = self.dependent_join(plan.take(), JoinKind::Mark(mark), rows, on)?;
+        *plan = self.join_to_each(plan.take(), JoinKind::Mark(mark), rows, on)?;
         Ok(mark.into())
     }
 

@@ -73,7 +73,7 @@ impl Decorrelator<'_> {
         {
             left = input;
         }
-        let rows = self.builder.feeding_nothing(left.clone());
+        let rows = self.builder.feeding_nothing(left.clone().without_checks_for_outer_rows(&self.builder.whole));
         if !self.builder.marks_outer_rows {
             return rows;
         }

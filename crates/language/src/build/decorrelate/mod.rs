@@ -5,6 +5,7 @@
 //! further group keys. Anything else is left to [`domain`].
 
 mod answer;
+mod checks;
 mod domain;
 mod guard;
 
@@ -39,6 +40,8 @@ pub struct Decorrelator<'b> {
     builder: &'b mut PlanBuilder,
     /// What holds of the outer rows for which the subquery's value is read. See [`guard`].
     guards: Vec<Expr>,
+    /// Whether those are all that stand between an outer row and the subquery.
+    knows_all_guards: bool,
     /// For the next join: the marks of the copies that have been made of its outer rows.
     marks: Vec<Expr>,
 }
@@ -46,7 +49,7 @@ pub struct Decorrelator<'b> {
 impl Decorrelator<'_> {
     /// For a subquery whose value is read for every outer row.
     pub fn new(builder: &mut PlanBuilder) -> Decorrelator<'_> {
-        Decorrelator { builder, guards: Vec::new(), marks: Vec::new() }
+        Decorrelator { builder, guards: Vec::new(), knows_all_guards: true, marks: Vec::new() }
     }
 
     /// For a subquery whose value is read only for the rows of `outer` that pass these guards.
@@ -56,11 +59,22 @@ impl Decorrelator<'_> {
         guards: Vec<Expr>,
         first_switch: Option<usize>,
     ) -> Decorrelator<'b> {
-        Decorrelator { builder, guards: guard::usable(guards, outer, first_switch), marks: Vec::new() }
+        let usable = guard::usable(guards.clone(), outer, first_switch);
+        let knows_all_guards = guards.iter().all(|guard| usable.contains(guard) || guard.columns().is_empty());
+        Decorrelator { builder, guards: usable, knows_all_guards, marks: Vec::new() }
+    }
+
+    /// An inner or left join in `FROM`.
+    pub fn dependent_join(&mut self, mut left: Plan, kind: JoinKind, mut right: Plan, on: Vec<Expr>) -> Result<Plan> {
+        let holders = self.hold_checks(&mut left, &mut right, None)?;
+        if kind == JoinKind::Left {
+            self.note_answer(holders, right.columns());
+        }
+        self.join_to_each(left, kind, right, on)
     }
 
     /// A join that is no `FULL` one.
-    pub fn dependent_join(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
+    fn join_to_each(&mut self, left: Plan, kind: JoinKind, right: Plan, on: Vec<Expr>) -> Result<Plan> {
         let outer = left.columns();
         if !depends(&right, &outer) {
             return Ok(self.join(left, kind, right, self.guarded(on, &outer)));
