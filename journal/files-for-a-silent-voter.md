@@ -5,7 +5,7 @@
 
 | Option | Why, or why not |
 |---|---|
-| `--give-up` first lists what it would leave unreadable | The rows are gone by then. Not built. |
+| `--give-up` first lists what it would leave unreadable | The rows are gone by then, so alone it would leave no choice of sides. It was added later, [for what is not kept](#a-log-that-ends-elsewhere). |
 | Keep everything while a voter is down | It has no bound, and every node caches a record of each replaced version. Not built. |
 | Keep files only while three or more nodes are away | One voter's log is enough for a recovery, and the smaller side lacks the most files. Not built. |
 | Keep what had a name when the voter fell silent | Chosen. It is at most what the cluster stored then. |
@@ -35,7 +35,19 @@ At first both ends came from the node's heartbeat. But an etcd can [lag behind i
 An etcd shows a revision by answering a linearizable read that began after it. Its node asks after each heartbeat, and says the result in the next, which tells of that same view. So a healthy cluster collects as soon as before.
 The controller asks only those whose heartbeats are late, and through the other voters too. A purge waits up to 5 s for each node's own voter.
 
-[Two cases remain](bugs/voters_log_that_nobody_can_ask_names_deleted_files.md).
+## A log that ends elsewhere
+
+[Two logs end outside those bounds](bugs/voters_log_that_nobody_can_ask_names_deleted_files.md): one that its full disk has stopped, and one that grows unseen. But the side that deleted the files has the table's later version, or was told to drop it. So nothing is lost until that side is given up.
+
+| Option | Why, or why not |
+|---|---|
+| Keep files for those too | Not built. It would keep full the very disk that has stopped the first, and for the second keep everything beside a dead voter. |
+| Refuse to recover from such a log | Not built. It may be the last one. |
+| The deleting side records which revisions are still whole | Not built. Its catalog has stopped by the time that this is asked, and it would cover only the causes that we know. |
+| Look for the files by a node's view | Not built. A node that has restarted since the sides met has none, and one that hung has an old one. |
+| Look for the files by the log itself | Chosen. The voter with the best log starts alone, as in any recovery, and is read before the epoch is raised. A refusal leaves it as an interrupted recovery does. |
+
+A table may be lost on both sides, or not be wanted. So there is `--even-if-unreadable`.
 
 ## When a purge is done
 
@@ -52,3 +64,16 @@ Nor does a file's number tell, since the recovered catalog gives the same number
 To collect nothing meanwhile would be simpler, and has no bound.
 
 The first draft did so after every recovery. The promise check refuted that (seed 940024): beside two dead members, a recovery that had lost nothing left 74 files of garbage with fewer than three copies, neither repaired nor collected. Such a recovery now says so in the catalog, and nothing is kept for it.
+
+## Writes that a recovery finds open
+
+A log with every acknowledged change can still [lack a swap that the others go on to enact](bugs/recovered_minority_deletes_a_commit_in_flight.md). Refusing does not help here: it is the majority that would lack files, and it has acknowledged changes.
+
+| Option | Why, or why not |
+|---|---|
+| No recovery is lossless while a voter is lost | Not built. It is the first draft again. Each node would decide alone what it keeps, so a new copy on another would be garbage there. |
+| Such writes stay `Running` | Not built. They would be listed as pending for days, and a coordinator on this side ends its own. |
+| The catalog lists their numbers, and they count as open | Chosen. Repair already keeps an open write's files in three copies, and all nodes agree on which they are. |
+
+No swap is sent before four logs have its write's record, so two logs of five have every write that matters. One that is listed as interrupted counts too, since the failure may be in this log alone.
+A swap may also take up a version that has been replaced, so the controller holds those that were still there.

@@ -1,14 +1,12 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1147 are mended, and 52 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1149 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [A recovered minority deletes the files of a commit that the majority goes on to make](recovered_minority_deletes_a_commit_in_flight.md) | lost |
-| [A voter that its full disk has stopped, or that logs unseen, may name deleted files](voters_log_that_nobody_can_ask_names_deleted_files.md) | lost |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
@@ -126,6 +124,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1147 are mended
 | [`cluster recover` gives up a side unasked, if it meets only a node that joined that side later](recover_gives_up_a_side_that_it_met_by_a_new_node.md) | An operator may be asked twice about the same changes. |
 | [`cluster recover` gives up a side unasked, if that was recovered again since its last write](recover_gives_up_a_side_that_was_recovered_twice.md) |  |
 | [`whatif cluster recover` through a minority that is merely cut off takes back what the living majority acknowledged](recover_through_a_cut_off_minority_wins.md) | One node that returns with changes which a recovery has overlooked stops the cluster, until it is stopped or the command is run again. Each transaction has one more condition. A new flag, and a message that earlier versions refuse: upgrade every node before a recovery. |
+| [A recovered minority deletes the files of a commit that the majority goes on to make](recovered_minority_deletes_a_commit_in_flight.md) | After a recovery without some voter, what its open writes had staged keeps three copies until every node is back or retired. If there were any, so do the versions that were still being read. |
 | [A recovery destroys all that follows a damaged record in the log that it goes on from](recovery_cuts_off_a_damaged_log.md) |  |
 | [A recovery from a log with a damaged record leaves the voters with different databases](recovery_from_a_cut_log_splits_the_voters.md) | If the log was shorter than 10,000 entries, that voter takes snapshots more often until it next starts. |
 | [A recovery goes on from a voter with a damaged database, and gives up the sound one](recovery_goes_on_from_a_damaged_database.md) | One more read of the catalog in a recovery. After such damage the command must be run twice. |
@@ -169,6 +168,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1147 are mended
 | [A voter whose disk is full is struck from the catalog with no successor](voter_dropped_for_a_full_disk.md) | Reports have new fields, which 0.2 ignores. |
 | [What a silent voter's log names is deleted, if it was written after the voter's node fell silent](voter_outlives_its_hung_node_and_names_deleted_files.md) | One read a second for each silent voter that still has a seat. |
 | [A voter whose etcd cannot start for a while is removed with no successor](voter_that_cannot_start_loses_its_seat.md) | A voter's node runs `etcd --version` once at its start. |
+| [A voter that its full disk has stopped, or that logs unseen, may name deleted files](voters_log_that_nobody_can_ask_names_deleted_files.md) | `--give-up` asks for each file of the side to keep, and a node that has restarted reads those first. It also refuses for a table that was lost before the sides parted, or whose nodes are off, until `--even-if-unreadable`. |
 | [A seed that comes back with an empty disk founds a second cluster beside the living one](wiped_seed_founds_a_second_cluster.md) | A new cluster starts 6 s later, unless `whatif cluster up` has just made it. |
 | [A write was acknowledged with the copy of a node that had died during its commit](write_acknowledged_after_its_holder_died.md) | See `capture_committed_on_two_copies`. |
 | [A recovery overlooked a write that was acknowledged just after an election](write_after_an_election_has_no_mark.md) | A write just after an election waits for the leader's next round: 1.1 s in place of 0.2 s in that case. |

@@ -1,6 +1,6 @@
 # A recovered minority deletes the files of a commit that the majority goes on to make
 
-State: open
+State: mended
 Class: lost
 Found by: a tester (a model)
 
@@ -9,9 +9,8 @@ The table could not be read, with its older rows. It takes `cluster recover` bes
 
 **Cause.** Two logs of five have all that was acknowledged, so the recovery counts as lossless (`lossless_with` in `cluster/src/etcd/recover.rs`), and [nothing is kept for the other side](../files-for-a-silent-voter.md#the-recovered-side). But the three others may have a proposal that they have yet to enact.
 
-**Fix.** None was built. To count no recovery as lossless while a voter is lost is close to the first draft, which the promise check refuted (seed 940024): it left garbage that was neither repaired nor collected.
-To do so only if a quorum is lost would leave the same hole for two voters that are recovered in their turn. The rule should keep the files of the writes that were open at the recovery, with their copies, until all are back or retired.
+**Fix.** A write that a recovery finds open [counts as open](../files-for-a-silent-voter.md#writes-that-a-recovery-finds-open) until every member is back or retired (`cluster/src/replication/undecided.rs`). So its files stay, and are repaired.
 
-**Test.** `bugs/open/lost/recovered_minority_deletes_a_commit_in_flight.py`.
+**Test.** `what_a_write_that_a_recovery_found_open…` in `cluster/src/simulation/erasing.rs`, and `bugs/mended/recovered_minority_deletes_a_commit_in_flight.py`.
 
-**Cost.** None.
+**Cost.** After a recovery without some voter, what its open writes had staged keeps three copies until every node is back or retired. If there were any, so do the versions that were still being read.

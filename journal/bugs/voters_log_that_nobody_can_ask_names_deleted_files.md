@@ -1,6 +1,6 @@
 # A voter that its full disk has stopped, or that logs unseen, may name deleted files
 
-State: open
+State: mended
 Class: lost
 Found by: the author of [the fix](lagging_voters_log_names_deleted_files.md) that it remains of (a model)
 
@@ -11,8 +11,8 @@ Found by: the author of [the fix](lagging_voters_log_names_deleted_files.md) tha
 - One that cannot start, for want of room or because no etcd can run there, counts as current while its node lives.
 - One may grow after those 7 s without showing it: if its node hangs and only its Raft port is open, or if it is cut off again as it catches up.
 
-**Fix.** None. To keep files for the first would keep full the very disk that has stopped it. For the second, etcd's API does not tell how far the leader has sent its log, and to assume the worst keeps everything beside a dead voter. Neither was built.
+**Fix.** The files still go. But [no side is given up for one that lacks files](../files-for-a-silent-voter.md#a-log-that-ends-elsewhere), whatever the reason (`cluster/src/replication/inventory.rs`). The command lists the tables, and either side can still be kept.
 
-**Test.** `bugs/open/lost/voters_log_that_nobody_can_ask_names_deleted_files.py`, for the second.
+**Test.** `an_inventory_…` in `cluster/src/simulation/erasing.rs` and `trees.rs`, and `bugs/mended/voters_log_that_nobody_can_ask_names_deleted_files.py`, for the second case. No test stops a voter by its disk: the check does not ask why files are gone.
 
-**Cost.** None.
+**Cost.** `--give-up` asks for each file of the side to keep, and a node that has restarted reads those first. It also refuses for a table that was lost before the sides parted, or whose nodes are off, until `--even-if-unreadable`.

@@ -70,7 +70,7 @@ pub use control::retirement::has_retired;
 pub use disk::folder::process_using;
 pub use error::{Error, Result};
 pub use etcd::acceptance::{recover_lone_node, recover_own_etcd};
-pub use etcd::recover::{Changes, Recovered};
+pub use etcd::recover::{Changes, Recovered, Sacrifice};
 pub use file::SegmentFile;
 pub use founding::Initialised;
 pub use gather::door::{Lane, Ticket};

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::RETRY_AFTER;
 use crate::etcd::forwarding::{leave_address, whereabouts};
-use crate::etcd::recover::{RECOVER_METHOD, RECOVER_UNATTENDED_METHOD, Recovered};
+use crate::etcd::recover::{RECOVER_METHOD, RECOVER_UNATTENDED_METHOD, Recovered, Sacrifice};
 use crate::founding::{INIT_METHOD, Initialised};
 use crate::transport::credentials::Tls;
 use crate::transport::grpc::Connections;
@@ -55,11 +55,10 @@ impl Remote {
         }
     }
 
-    /// Has the catalog go on from the best log that is left, or as it is if it runs. See `etcd::recover`. If there are two
-    /// catalogs, `given_up` has a node of each that is not wanted.
-    pub async fn recover(&self, given_up: Vec<String>) -> Result<Recovered> {
+    /// Has the catalog go on from the best log that is left, or as it is if it runs. See `etcd::recover`.
+    pub async fn recover(&self, sacrifice: Sacrifice) -> Result<Recovered> {
         self.await_listening().await;
-        self.connections.invoke(&self.address, RECOVER_METHOD, given_up).await?
+        self.connections.invoke(&self.address, RECOVER_METHOD, sacrifice).await?
     }
 
     /// The same for one who has started every node that the cluster has had, but for the retired ones. It waits until the catalog

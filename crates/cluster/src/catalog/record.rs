@@ -59,6 +59,8 @@ pub const RETIRING: &str = "state/retiring/";
 pub const PROCESSES: &str = "state/processes";
 /// The last [`EPOCH`] in which no member can be away with changes that a recovery has given up. Absent for 0.
 pub const REUNITED: &str = "state/reunited";
+/// The set of [`crate::WriteId`]s whose swaps may have won beyond a cut. See [`crate::replication::undecided`].
+pub const UNDECIDED: &str = "state/undecided";
 /// The [`Ledger`].
 pub const LEDGER: &str = "state/ledger";
 /// For each enacted change that the [`Ledger`] does not count yet, what it does to the digest.

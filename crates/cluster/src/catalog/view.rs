@@ -33,10 +33,10 @@ impl View {
 
     /// The same for work that also needs to know which writes run, and what is proposed or superseded.
     pub fn without_pins(self) -> View {
-        let State { proposals, writes, superseded, is_migrating, reunited, .. } = &*self.state;
+        let State { proposals, writes, superseded, is_migrating, reunited, undecided, .. } = &*self.state;
         let (proposals, writes, superseded) = (proposals.clone(), writes.clone(), superseded.clone());
-        let (is_migrating, reunited) = (*is_migrating, *reunited);
-        let state = State { proposals, writes, superseded, is_migrating, reunited, ..State::default() };
+        let (is_migrating, reunited, undecided) = (*is_migrating, *reunited, undecided.clone());
+        let state = State { proposals, writes, superseded, is_migrating, reunited, undecided, ..State::default() };
         View { state: Arc::new(state), ..self }
     }
 
@@ -69,6 +69,8 @@ pub(crate) struct State {
     pub processes: BTreeMap<NodeId, u64>,
     /// See [`record::REUNITED`].
     pub reunited: u64,
+    /// See [`record::UNDECIDED`].
+    pub undecided: BTreeSet<WriteId>,
     /// See [`record::MIGRATING`].
     pub is_migrating: bool,
     pub audit: Audit,
@@ -148,17 +150,18 @@ impl State {
         }
         state.processes = outcome.get(record::PROCESSES)?.unwrap_or_default();
         state.reunited = outcome.get(record::REUNITED)?.unwrap_or(0);
+        state.undecided = outcome.get(record::UNDECIDED)?.unwrap_or_default();
         state.is_migrating = outcome.stamp(record::MIGRATING) > 0;
         state.superseded.sort_by_key(|(stamp, ..)| *stamp);
         Ok(state)
     }
 
-    /// The writes whose segments a name may yet take up. Of a proposal and its write's record, either is enough.
+    /// The writes whose segments a name may yet take up, here or beyond a cut. Of a proposal and its write's record, either is enough.
     pub fn open_writes(&self) -> Result<BTreeSet<WriteId>> {
         let is_open = |write: &&KnownWrite| matches!(write.record.state, WriteState::Running | WriteState::Proposed);
         let running = self.writes.values().filter(is_open);
         let proposed = self.proposed_manifests()?.into_iter().map(|manifest| manifest.write());
-        Ok(running.map(|write| write.id).chain(proposed).collect())
+        Ok(running.map(|write| write.id).chain(proposed).chain(self.undecided.iter().copied()).collect())
     }
 
     /// The manifests that names will stand for once the proposals are enacted.

@@ -155,6 +155,7 @@ impl Controller<'_> {
         }
         claim = claim.read(Read::Prefix, record::HEARTBEATS).read(Read::Stamp, record::MAP);
         claim = claim.read(Read::Key, record::EPOCH).read(Read::Key, record::LOSSLESS_RECOVERY);
+        claim = claim.read(Read::Stamp, record::UNDECIDED);
         let outcome = self.catalog.transact(&claim).await?;
         if !is_ours(&outcome)? {
             return Ok(false);
@@ -204,6 +205,7 @@ impl Controller<'_> {
             let unsettled = self.unsettled_recovery(&view, &outcome);
             self.note_reunion(&view, &outcome, unsettled.is_none()).await?;
             partings.extend(unsettled);
+            partings.extend(self.undecided_writes(&view, &outcome).await?);
             self.hold_for(&partings, &view).await?;
             let mut unneeded = self.settled_writes(&view);
             // A node keeps the files that a recovered catalog has not accounted for, so it must see these first.
@@ -478,12 +480,27 @@ impl Controller<'_> {
     /// Where a member may have gone on without this catalog's recovery.
     fn unsettled_recovery(&self, view: &View, outcome: &Outcome) -> Option<Parting> {
         let recovered = outcome.stamp(record::EPOCH);
-        let staying = view.map.members.values().filter(|member| !member.retiring);
-        let heard = staying.map(|member| self.heartbeats.get(&member.address));
-        let unheard = heard.filter(|heard| heard.is_none_or(|heard| heard.stamp < recovered));
+        let unheard = self.unheard_since(view, recovered);
         let seen = unheard.map(|heard| heard.map_or(0, |heard| heard.heartbeat.recoveries)).min()?;
         let earliest = if outcome.recoveries() > seen + 1 { 0 } else { recovered };
         Some(Parting { earliest, latest: recovered })
+    }
+
+    /// The last heartbeat, if any, of each member that stays and has sent none since that revision.
+    fn unheard_since<'a>(&'a self, view: &'a View, revision: Revision) -> impl Iterator<Item = Option<&'a Heard>> {
+        let staying = view.map.members.values().filter(|member| !member.retiring);
+        let heard = staying.map(|member| self.heartbeats.get(&member.address));
+        heard.filter(move |heard| heard.is_none_or(|heard| heard.stamp < revision))
+    }
+
+    /// What the swaps of those may have taken up (`replication::undecided`). They end once all members are back.
+    async fn undecided_writes(&self, view: &View, outcome: &Outcome) -> Result<Option<Parting>> {
+        let noted = outcome.stamp(record::UNDECIDED);
+        if noted > 0 && self.unheard_since(view, noted).next().is_none() {
+            let unchanged = Transaction::default().expect(record::UNDECIDED, noted);
+            self.catalog.transact(&unchanged.set(record::UNDECIDED, None)).await?;
+        }
+        Ok((noted > 0).then_some(Parting { earliest: 0, latest: noted }))
     }
 
     async fn note_reunion(&self, view: &View, outcome: &Outcome, are_all_back: bool) -> Result<()> {

@@ -114,7 +114,7 @@ impl Monitor {
     pub async fn audit(&self, map: Revision) -> Result<Audit> {
         let view =
             if self.catalog.view().map_stamp < map { self.catalog.refresh().await? } else { self.catalog.view() };
-        let open = view.state.open_writes()?;
+        let (open, undecided) = (view.state.open_writes()?, view.state.undecided.clone());
         let view = view.without_names();
         let here = self.disk.list().await?;
         let mut audit = Audit {
@@ -142,7 +142,8 @@ impl Monitor {
             audit.missing_copies += self.missing_of_reads(&live).await?;
             Ok::<_, Error>(())
         };
-        let of_unnamed = timeout(AUDIT_FOR, self.missing_of_unnamed(&view, &open));
+        let of_undecided = here.iter().copied().filter(|segment| undecided.contains(&segment.write())).collect();
+        let of_unnamed = timeout(AUDIT_FOR, self.missing_of_unnamed(&view, &open, of_undecided));
         let (counted, of_unnamed) = tokio::join!(biased; timeout(AUDIT_FOR, count), of_unnamed);
         audit.is_late = counted.is_err() || of_unnamed.is_err();
         counted.unwrap_or(Ok(()))?;
@@ -154,9 +155,16 @@ impl Monitor {
         Ok(audit)
     }
 
-    /// How many copies are missing of the segments that this node's running writes have in use. Their holders cannot tell.
-    async fn missing_of_unnamed(&self, view: &View, open: &BTreeSet<WriteId>) -> u64 {
-        let mut segments = Vec::from_iter(self.replicator.in_use.lock().values().flatten().copied());
+    /// How many copies are missing of the segments that this node's running writes have in use, and of those that it has of
+    /// undecided writes. Their holders cannot tell.
+    async fn missing_of_unnamed(
+        &self,
+        view: &View,
+        open: &BTreeSet<WriteId>,
+        mut of_undecided: BTreeSet<Segment>,
+    ) -> u64 {
+        of_undecided.extend(self.replicator.in_use.lock().values().flatten());
+        let mut segments = Vec::from_iter(of_undecided);
         // Those of a write that was given up are garbage, though an idle session has not yet been told.
         segments.retain(|segment| open.contains(&segment.write()) || segment.write().0 > view.revision);
         missing_among(view, &self.replicator.find_short(view, &segments, None).await)

@@ -10,7 +10,8 @@
 //! A voter's etcd may lag behind its node, or outlive it. So only the etcd's own word counts: its log ends somewhere from the last
 //! revision that it has shown, up to the one by which it has shown no progress for a lease ([`Logs`]).
 //!
-//! A recovered catalog may also lack changes that the other side has. Each node keeps those files by itself (`replication::given_up`).
+//! A recovered catalog may also lack changes that the other side has. Each node keeps those files by itself (`replication::given_up`,
+//! `replication::undecided`). And a log may end outside its parting, so the side to keep is looked over first (`replication::inventory`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -34,6 +34,8 @@ pub(super) struct Acceptance {
     pub is_needed: bool,
     /// How many the catalog has enacted or will enact.
     pub changes: u64,
+    /// All its keys.
+    pub catalog: Outcome,
 }
 
 impl Acceptance {
@@ -55,6 +57,7 @@ impl Acceptance {
             epoch,
             is_needed: seen >= Some(present),
             changes: audit.progress().changes + proposals,
+            catalog,
         })
     }
 

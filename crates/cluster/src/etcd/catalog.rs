@@ -327,7 +327,7 @@ fn conditions(transaction: &Transaction) -> Vec<Compare> {
     transaction.expected.iter().map(expect).chain(required).collect()
 }
 
-fn changes(transaction: &Transaction) -> Vec<TxnOp> {
+pub(super) fn changes(transaction: &Transaction) -> Vec<TxnOp> {
     let own = transaction.changes.iter().map(|(key, value)| match value {
         Some(value) => TxnOp::put(rooted(key), value.to_vec(), None),
         None => TxnOp::delete(rooted(key), None),

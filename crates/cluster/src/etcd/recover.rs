@@ -8,6 +8,8 @@
 //! lost voter that returns after all sets its log aside, unless it has seen changes that the operator was not told of
 //! (`dispute`). A catalog that runs, but was restored, needs only an `acceptance`.
 //!
+//! No side is given up for one that names files which are on no disk, unless the operator says so (`replication::inventory`).
+//!
 //! Three voters or fewer need this after every cold start (`voters::proof`). A program that has started all of a cluster's nodes
 //! may ask for it *unattended*. It then happens only once they all answer, with every voter's log, and it gives nothing up.
 
@@ -16,6 +18,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
+use etcd_client::Txn;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -23,15 +26,18 @@ use tokio::time::{Instant, sleep, timeout};
 use super::acceptance::{Acceptance, epoch_after};
 use super::process::Process;
 use super::voter::Voter;
-use super::{log, process};
+use super::{catalog, log, process};
 use crate::catalog::FORGETS_AFTER;
+use crate::catalog::ledger::with_checksums;
 use crate::catalog::mark::{LogEnd, Mark};
 use crate::catalog::record::{Progress, Seen};
 use crate::catalog::trust::SEEN_FILE;
 use crate::context::RETRY_AFTER;
 use crate::disk::blocking;
 use crate::placement::voters_for_a_change;
+use crate::replication::{inventory, undecided};
 use crate::transport::grpc::method;
+use crate::transport::message::Incomplete;
 use crate::voters::discovery::REPORT_WITHIN;
 use crate::voters::host::{Host, Start};
 use crate::voters::known::{CALLED_WITHIN, OwnLog, Recovery};
@@ -47,9 +53,21 @@ const SEEN_METHOD: &str = "/whatif.Peer/Seen";
 const REFOUND_METHOD: &str = "/whatif.Peer/Refound";
 /// For reading a log, or starting from it.
 const STEP_WITHIN: Duration = Duration::from_secs(60);
+/// For starting from a log when there is no other.
+const LAST_LOG_STARTS_WITHIN: Duration = Duration::from_secs(900);
 const SURVEY_EVERY: Duration = Duration::from_secs(1);
 const EPOCH_RANDOM_BITS: u32 = 20;
+const DAMAGED: &str = "has a damaged database";
 const DOES_NOT_START: &str = "does not start (see its voter/etcd.log)";
+
+/// What an operator will do without, if there are two catalogs.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Sacrifice {
+    /// A node of each side that is to lose the `dispute`.
+    pub sides: Vec<String>,
+    /// Whether the side to keep may have names whose files are on no disk.
+    pub unreadable_names: bool,
+}
 
 /// What a recovery has done.
 #[derive(Debug, Serialize, Deserialize)]
@@ -67,6 +85,8 @@ pub enum Recovered {
         /// Whether that log has all that was acknowledged.
         changes: Changes,
     },
+    /// No side was given up, since the one to keep has these names.
+    Refused(Incomplete),
 }
 
 /// What has become of the changes that were acknowledged.
@@ -130,13 +150,13 @@ fn plan(membership: &Membership, logs: &BTreeMap<String, Survivor>, secured: Opt
 impl Voter {
     pub(super) fn recovery_router(self: Arc<Self>) -> axum::Router {
         let [recovering, restarting, reading, recalling, refounding] = [(); 5].map(|()| self.clone());
-        let recover = move |given_up: Vec<String>| {
+        let recover = move |sacrifice: Sacrifice| {
             let voter = recovering.clone();
-            async move { Some(voter.recover(&given_up, None).await) }
+            async move { Some(voter.recover(&sacrifice, None).await) }
         };
         let unattended = move |nodes: Vec<String>| {
             let voter = restarting.clone();
-            async move { Some(voter.recover(&[], Some(&nodes)).await) }
+            async move { Some(voter.recover(&Sacrifice::default(), Some(&nodes)).await) }
         };
         let log = move |()| {
             let voter = reading.clone();
@@ -156,8 +176,9 @@ impl Voter {
         router.route(LOG_METHOD, method(log)).route(SEEN_METHOD, method(seen)).route(REFOUND_METHOD, method(refound))
     }
 
-    /// `given_up` has a node of each side that is to lose a `dispute`. An unattended recovery has `all_nodes`.
-    async fn recover(&self, given_up: &[String], all_nodes: Option<&[String]>) -> Result<Recovered> {
+    /// An unattended recovery has `all_nodes`.
+    async fn recover(&self, sacrifice: &Sacrifice, all_nodes: Option<&[String]>) -> Result<Recovered> {
+        let given_up = &sacrifice.sides;
         let mut leaderless_since = self.known.lock().leaderless_since.unwrap_or_else(Instant::now);
         let is_unattended = all_nodes.is_some();
         let (membership, reports, secured, is_complete) = loop {
@@ -196,7 +217,7 @@ impl Voter {
         let side_to_keep = self.known.lock().side_to_keep(given_up)?;
         if let Some(other) = side_to_keep {
             let recovered =
-                self.host.connections.invoke::<_, Result<_>>(&other, RECOVER_METHOD, Vec::<String>::new()).await?;
+                self.host.connections.invoke::<_, Result<_>>(&other, RECOVER_METHOD, Sacrifice::default()).await?;
             return recovered.map_err(|error| {
                 Error::Invalid(format!(
                     "{other} has seen changes that this node's catalog lacks, and cannot go on from them ({error}). To do \
@@ -241,14 +262,31 @@ impl Voter {
             let settled = settled.with(&told).with(&known.settled_by(given_up));
             let kept = is_complete.then(|| (logs[&from].own.epoch, logs[&from].end));
             let lossless_with = (changes == Changes::AllKept).then(|| seen.as_ref().map_or(0, |seen| seen.changes));
-            Recovery { follows, epoch: new_epoch(latest), settled, has_fallback, kept, lossless_with, is_unattended }
+            let finds_files_with = (!given_up.is_empty() && !sacrifice.unreadable_names)
+                .then(|| known.opponents().map(|(address, _)| address.clone()).collect());
+            let (epoch, has_lost_voters) = (new_epoch(latest), !lost_voters.is_empty());
+            Recovery {
+                follows,
+                epoch,
+                settled,
+                has_fallback,
+                kept,
+                lossless_with,
+                is_unattended,
+                has_lost_voters,
+                finds_files_with,
+            }
         };
         if is_unattended && (changes != Changes::AllKept || !lost_voters.is_empty()) {
             return Err(Error::Invalid(
                 "a recovery could give changes up, so it takes `whatif cluster recover`".into(),
             ));
         }
-        self.host.connections.invoke::<_, Result<()>>(&from, REFOUND_METHOD, recovery).await??;
+        if let Some(unreadable) =
+            self.host.connections.invoke::<_, Result<_>>(&from, REFOUND_METHOD, recovery).await??
+        {
+            return Ok(Recovered::Refused(unreadable));
+        }
         self.recheck_membership();
         // A node that has lost its marks may still remember how many changes there were.
         if let Some(seen) = seen
@@ -275,8 +313,8 @@ impl Voter {
         Ok(log.filter(|_| !known.has_failed).map(|(id, end)| Survivor::new(id, end, known.memory.log.clone())))
     }
 
-    /// Returns once this node's voter leads a catalog of which it is the only member.
-    async fn refound(self: Arc<Self>, recovery: Recovery) -> Result<()> {
+    /// Returns once this node's voter leads a catalog of which it is the only member, or with the names that forbid that.
+    async fn refound(self: Arc<Self>, recovery: Recovery) -> Result<Option<Incomplete>> {
         let Recovery { epoch, lossless_with, is_unattended, .. } = recovery;
         {
             let mut process = self.process.lock().await;
@@ -302,13 +340,11 @@ impl Voter {
             let (id, end) = blocking(move || Ok(log::commit_all(&folder)?)).await?;
             self.start(&mut process, Start::Refound(end.index), Some(id))?;
             // While the process is held, this node neither notes the epoch nor adds a member.
-            if recovery.has_fallback
-                && let Err(problem) = self.examine_database(&process).await
-            {
+            let prepared = self.prepare(&process, &recovery).await;
+            if !matches!(prepared, Ok(None)) {
                 let state = self.halt(&mut process).await?;
-                let mut known = self.known.lock();
-                (known.state, known.has_failed) = (state, true);
-                return Err(self.unfit(problem));
+                self.known.lock().state = state;
+                return prepared;
             }
             self.known.lock().recovery = Some(recovery);
         }
@@ -325,28 +361,51 @@ impl Voter {
         if timeout(STEP_WITHIN, leads).await != Ok(true) {
             return Err(self.unfit(DOES_NOT_START));
         } else if is_unattended {
-            return Ok(());
+            return Ok(None);
         }
         let acceptance = self.with_own_etcd(STEP_WITHIN, Acceptance::read).await??;
         if lossless_with.is_some_and(|seen| acceptance.changes >= seen) {
-            self.with_own_etcd(STEP_WITHIN, |etcd| acceptance.write_lossless(etcd)).await
+            self.with_own_etcd(STEP_WITHIN, |etcd| acceptance.write_lossless(etcd)).await?;
         } else {
-            self.with_own_etcd(STEP_WITHIN, |etcd| acceptance.write(etcd)).await
+            self.with_own_etcd(STEP_WITHIN, |etcd| acceptance.write(etcd)).await?;
         }
+        Ok(None)
     }
 
-    /// Tells what is wrong with the etcd that has just been started, if anything. Every later voter would get its database.
-    async fn examine_database(&self, process: &Option<Process>) -> Result<(), &'static str> {
-        let examining = async {
-            while !process.as_ref().is_none_or(Process::has_exited) {
-                if let Ok(acceptance) = self.with_own_etcd(STEP_WITHIN, Acceptance::read).await {
-                    return acceptance.map(drop).map_err(|_| "has a damaged database");
-                }
-                sleep(RETRY_AFTER).await;
+    /// Readies the catalog of the etcd that has just been started, or gives the names for which the recovery is refused.
+    async fn prepare(&self, process: &Option<Process>, recovery: &Recovery) -> Result<Option<Incomplete>> {
+        let limit = if recovery.has_fallback { STEP_WITHIN } else { LAST_LOG_STARTS_WITHIN };
+        let keys = match timeout(limit, self.examine_database(process)).await.unwrap_or(Err(DOES_NOT_START)) {
+            Ok(acceptance) => acceptance.catalog,
+            // There is nothing better, and it will not be accepted.
+            Err(DAMAGED) if !recovery.has_fallback && recovery.finds_files_with.is_none() => return Ok(None),
+            Err(problem) => {
+                self.known.lock().has_failed |= recovery.has_fallback;
+                return Err(self.unfit(problem));
             }
-            Err(DOES_NOT_START)
         };
-        timeout(STEP_WITHIN, examining).await.unwrap_or(Err(DOES_NOT_START))
+        if let Some(others) = recovery.finds_files_with.clone() {
+            let incomplete = inventory::take(&keys, others, &*self.host.connections).await?;
+            if !incomplete.lost.is_empty() {
+                return Ok(Some(incomplete));
+            }
+        }
+        if recovery.has_lost_voters {
+            let noting = Txn::new().and_then(catalog::changes(&with_checksums(undecided::note(&keys)?)));
+            self.with_own_etcd(STEP_WITHIN, |mut etcd| async move { etcd.txn(noting).await }).await?;
+        }
+        Ok(None)
+    }
+
+    /// Reads that etcd, or tells what is wrong with it. Every later voter would get its database.
+    async fn examine_database(&self, process: &Option<Process>) -> Result<Acceptance, &'static str> {
+        while !process.as_ref().is_none_or(Process::has_exited) {
+            if let Ok(acceptance) = self.with_own_etcd(STEP_WITHIN, Acceptance::read).await {
+                return acceptance.map_err(|_| DAMAGED);
+            }
+            sleep(RETRY_AFTER).await;
+        }
+        Err(DOES_NOT_START)
     }
 
     fn unfit(&self, problem: &str) -> Error {

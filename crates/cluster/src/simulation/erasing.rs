@@ -3,15 +3,18 @@
 use rand::SeedableRng;
 use tokio::time::sleep;
 
-use super::keeping::{MINUTE, drop_name, load, loaded, node};
+use super::healthy;
+use super::keeping::{MINUTE, drop_name, load, loaded, node, stage};
 use super::traffic::Traffic;
 use super::world::{World, address};
 use crate::Unreached;
-use crate::catalog::{Keys, Transaction, record};
+use crate::catalog::ledger::{strip_checksums, with_checksums};
+use crate::catalog::{Keys, Outcome, Read, Transaction, record};
 use crate::control::erasure::{unreached, vouch};
 use crate::control::retirement::retire;
 use crate::placement::COPIES;
 use crate::replication::given_up::renounce;
+use crate::replication::{inventory, undecided};
 
 /// Those that are away, and those that were retired.
 async fn listed(world: &World) -> [Vec<String>; 2] {
@@ -138,4 +141,65 @@ async fn what_a_voter_has_logged_after_its_nodes_death_stays_once_it_is_silent_t
     drop_name(&writer, "new").await;
     sleep(MINUTE).await;
     assert!(new.iter().all(|segment| world.copies_of(segment) >= COPIES));
+}
+
+/// As a recovery reads them.
+pub fn all_keys(world: &World) -> Outcome {
+    let mut keys = world.catalog.lock().run(&Transaction::default().read(Read::Prefix, "")).unwrap();
+    strip_checksums(&mut keys).unwrap();
+    keys
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_write_that_a_recovery_found_open_may_commit_elsewhere_keeps_its_copies() {
+    for way_out in ["return", "retirement"] {
+        let world = loaded(7).await;
+        let replaced = load(&node(&world, 0), "old").await;
+        let _source = node(&world, 6).manifests.lookup("old").await.unwrap();
+        drop_name(&node(&world, 0), "old").await;
+        let (_elsewhere, mut staged) = stage(&node(&world, 6), "elsewhere").await;
+        let (here, of_here) = stage(&node(&world, 0), "here").await;
+        staged.extend(of_here);
+        let (refused, of_refused) = stage(&node(&world, 0), "refused").await;
+        refused.fail("a mistake").await;
+        world.kill(6);
+        let recovery = undecided::note(&all_keys(&world)).unwrap();
+        let recovery = recovery.put(record::LOSSLESS_RECOVERY, &(0u64, 1u64)).put(record::EPOCH, &1u64);
+        world.catalog.lock().run(&with_checksums(recovery)).unwrap();
+        here.discard().await;
+        sleep(MINUTE).await;
+        let kept = Vec::from_iter(staged.iter().map(|staged| staged.segment).chain(replaced));
+        let copies = |segment| (0..6).filter(|index| world.segments_on(*index).contains(segment)).count();
+        for index in 1..6 {
+            world.harm(index, |machine| machine.disk.clear());
+            sleep(MINUTE).await;
+            assert!(kept.iter().all(|segment| copies(segment) >= COPIES), "after the loss of disk {index}");
+        }
+        assert!(of_refused.iter().all(|staged| copies(&staged.segment) == 0));
+        match way_out {
+            "return" => world.mend(),
+            _ => retire(&node(&world, 0).catalog, &address(6)).await.unwrap(),
+        }
+        sleep(MINUTE).await;
+        assert!(kept.iter().all(|segment| copies(segment) == 0), "{way_out}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inventory_finds_the_names_of_an_earlier_catalog_that_lack_files_though_no_node_has_a_view() {
+    let world = loaded(5).await;
+    let holed = load(&node(&world, 0), "holed").await[0];
+    load(&node(&world, 0), "dropped").await;
+    let earlier = all_keys(&world);
+    drop_name(&node(&world, 0), "dropped").await;
+    sleep(MINUTE).await;
+    healthy(&world).await;
+    world.nodes().into_iter().for_each(|index| world.kill(index));
+    world.nodes().into_iter().for_each(|index| world.harm(index, |machine| drop(machine.disk.remove(&holed))));
+    world.cut_from_catalog(&world.nodes());
+    (0..3).for_each(|index| world.start(index));
+    sleep(MINUTE).await;
+    let found = inventory::take(&earlier, Vec::new(), &*world.unlisted_machine()).await.unwrap();
+    assert_eq!(found.lost, ["dropped", "holed"]);
+    assert_eq!(found.silent, [address(3), address(4)].into());
 }

@@ -385,3 +385,23 @@ async fn a_new_list_that_loses_a_copy_during_an_append_has_it_again_before_that_
     drop(machines);
     assert!(new.len() >= 2 && fewest(&world, &new) >= COPIES);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_inventory_misses_any_one_list_or_file_of_a_tree_and_finds_its_last_copy() {
+    let world = planted(5).await;
+    let (keys, network) = (super::erasing::all_keys(&world), world.unlisted_machine());
+    let lost = async || crate::replication::inventory::take(&keys, Vec::new(), &*network).await.unwrap().lost;
+    let named = all_named(&world).await;
+    world.nodes().into_iter().for_each(|index| world.kill(index));
+    world.cut_from_catalog(&world.nodes());
+    world.nodes().into_iter().for_each(|index| world.start(index));
+    for (turn, segment) in named.into_iter().enumerate() {
+        let mut copy = None;
+        for index in world.nodes() {
+            world.harm(index, |machine| copy = machine.disk.remove(&segment).or(copy.take()));
+        }
+        assert_eq!(lost().await.len(), 1, "without {segment}");
+        world.harm(turn % 5, |machine| drop(machine.disk.insert(segment, copy.unwrap())));
+    }
+    assert!(lost().await.is_empty());
+}

@@ -150,6 +150,11 @@ pub(crate) struct Recovery {
     /// Whether nobody is there to give changes up, so that the nodes go on holding the catalog to what they have seen.
     #[serde(default)]
     pub is_unattended: bool,
+    /// Whether it goes on without some voter's log, which may have a swap that this one lacks.
+    #[serde(default)]
+    pub has_lost_voters: bool,
+    /// If a side is given up, and only for one whose files are all found: the nodes of the other sides, which may have some.
+    pub finds_files_with: Option<Vec<String>>,
 }
 
 /// What outlives the process, beside the membership.

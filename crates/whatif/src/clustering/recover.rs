@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
-use cluster::{Changes, Incomplete, Recovered, Remote};
+use anyhow::{Result, bail};
+use cluster::{Changes, Incomplete, Recovered, Remote, Sacrifice};
 use tokio::time::{Instant, sleep};
 
 /// How long the node that is asked may take to follow the catalog.
@@ -27,6 +27,12 @@ pub struct RecoverFlags {
     // journal/bugs/recover_through_a_cut_off_minority_wins.md.
     #[arg(long, value_name = "HOST:PORT", requires = "via")]
     give_up: Vec<String>,
+    /// Give that side up even if tables or captures of the one to keep have files that no node has
+    // Off, since the side to give up may have the only readable version of those. Give it only after the command has
+    // listed them, if you can do without them. There is no gain to measure. See
+    // journal/bugs/voters_log_that_nobody_can_ask_names_deleted_files.md.
+    #[arg(long, requires = "give_up")]
+    even_if_unreadable: bool,
 }
 
 #[derive(clap::Args)]
@@ -47,7 +53,8 @@ pub async fn recover(flags: &RecoverFlags) -> Result<()> {
     let credentials = flags.credentials.as_deref();
     match &flags.catalog {
         Catalog { via: Some(node), .. } => {
-            return recover_voters(&Remote::new(node, credentials)?, flags.give_up.clone()).await;
+            let sacrifice = Sacrifice { sides: flags.give_up.clone(), unreadable_names: flags.even_if_unreadable };
+            return recover_voters(&Remote::new(node, credentials)?, sacrifice).await;
         }
         Catalog { etcd: Some(url), .. } => cluster::recover_own_etcd(url, credentials).await?,
         Catalog { data, .. } => {
@@ -58,14 +65,24 @@ pub async fn recover(flags: &RecoverFlags) -> Result<()> {
     Ok(())
 }
 
-async fn recover_voters(node: &Remote, given_up: Vec<String>) -> Result<()> {
+async fn recover_voters(node: &Remote, sacrifice: Sacrifice) -> Result<()> {
     if node.health().await.is_ok() {
         println!("The catalog works, so nothing was changed.");
         return report_files(node).await;
     }
-    match node.recover(given_up).await? {
+    match node.recover(sacrifice).await? {
         Recovered::ByItself => println!("The catalog's voters have a leader, so nothing was changed."),
         Recovered::Accepted => println!("{ACCEPTED}"),
+        Recovered::Refused(Incomplete { lost, silent, .. }) => {
+            let silent = Vec::from_iter(silent).join(", ");
+            let start = if silent.is_empty() { silent } else { format!(" Start {silent}, and run this again.") };
+            bail!(
+                "no side was given up, since the one to keep has files that no node which answered has, in:\n{}The other \
+                 side may have the only version of these that can be read.{start} To keep that side, run the command \
+                 through it. To do without these, add `--even-if-unreadable`",
+                listed(&lost)
+            );
+        }
         Recovered::Refounded { from, lost_voters, changes } => {
             println!("The catalog goes on from the log of {from}.");
             if !lost_voters.is_empty() {
@@ -105,6 +122,12 @@ async fn await_voters(node: &Remote) {
     }
 }
 
+/// One to a line.
+fn listed(names: &[String]) -> String {
+    let names = BTreeSet::from_iter(names.iter().map(|name| session::spoken_name(name)));
+    names.iter().map(|name| format!("  {name}\n")).collect()
+}
+
 async fn report_files(node: &Remote) -> Result<()> {
     let deadline = Instant::now() + FOLLOWS_WITHIN;
     let Incomplete { lost, silent, unsure } = loop {
@@ -114,10 +137,6 @@ async fn report_files(node: &Remote) -> Result<()> {
         }
         sleep(POLL).await;
     };
-    let list = |names: &[String]| {
-        let names = BTreeSet::from_iter(names.iter().map(|name| session::spoken_name(name)));
-        names.iter().for_each(|name| println!("  {name}"));
-    };
     if lost.is_empty() && unsure.is_empty() {
         println!("Every file is on a node that is up.");
     }
@@ -125,7 +144,7 @@ async fn report_files(node: &Remote) -> Result<()> {
         println!(
             "These have files on a node that has yet to join, or cannot read them. Keep them, and run this again:"
         );
-        list(&unsure);
+        print!("{}", listed(&unsure));
     }
     if !lost.is_empty() {
         if silent.is_empty() {
@@ -139,7 +158,7 @@ async fn report_files(node: &Remote) -> Result<()> {
                 Vec::from_iter(silent).join(", ")
             );
         }
-        list(&lost);
+        print!("{}", listed(&lost));
     }
     Ok(())
 }

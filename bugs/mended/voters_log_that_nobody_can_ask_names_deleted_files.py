@@ -5,12 +5,14 @@ What happens: one node hangs, and its voter can be asked by nobody, but goes on 
 truncate `t`. After a recovery from that voter and `--give-up` of the others, `t` is back, and its files are on no disk.
 Cause: journal/bugs/voters_log_that_nobody_can_ask_names_deleted_files.md
 Control: a table that was loaded before, and is truncated with `t`. Needs nft.
+The command must refuse, and name `t` alone. Then the others are kept, or with the argument `insist`, that voter's side all the same.
 """
 import glob
 import os
 import re
 import signal
 import subprocess
+import sys
 import time
 import lab
 
@@ -29,7 +31,9 @@ def cut(some, others, ports=(0, 1, 2)):
 
 def recover(via, *flags):
     print("recover", *flags)
-    return subprocess.run([lab.WHATIF, "cluster", "recover", "--via", c.peer(via), "--credentials", f"{c.dir}/credentials", *flags], timeout=200).returncode
+    ended = subprocess.run([lab.WHATIF, "cluster", "recover", "--via", c.peer(via), "--credentials", f"{c.dir}/credentials", *flags], timeout=200, stderr=subprocess.PIPE, text=True)
+    print(ended.stderr, end="")
+    return ended
 
 
 def ask(node, text):
@@ -48,15 +52,15 @@ def files(): return {os.path.basename(path) for i in MANY for path in glob.glob(
 
 
 def give_the_many_up():
-    """The operator recovers through V, the sides meet, and V's is kept."""
-    assert recover(V) == 0
+    """The operator recovers through V, the sides meet, and V's is to be kept."""
+    assert recover(V).returncode == 0
     cut([], [])
     end = time.time() + 90
     while not all("different sides" in c.log(i, 1000) for i in (V, 0)):
         assert time.time() < end, "the sides do not meet"
         time.sleep(0.5)
     time.sleep(5)
-    assert recover(V, "--give-up", c.peer(0)) == 0
+    return recover(V, "--give-up", c.peer(0))
 
 
 V, MANY = 4, [0, 1, 2, 3]
@@ -71,7 +75,16 @@ with Nodes(n=5, flags=["--memory-mib", "512"]) as c:
     before = files()
     must(0, "TRUNCATE t"), must(0, "TRUNCATE control"), time.sleep(25)
     print(len(before - files()), "of", len(before), "files were deleted while the voter was silent")
-    give_the_many_up()
-    assert must(V, "SELECT count(*), sum(v + id - id) FROM control") == [(9000, 0)], "the control fails"
-    got = c.sql(V, "SELECT count(*), sum(v + id - id) FROM t")
-lab.verdict(got != [(9000, 0)], f"the table gives {got}")
+    ended, rows = give_the_many_up(), "SELECT count(*), coalesce(sum(v + id - id), 0) FROM "
+    kept, expected = V, [(9000, 0)]
+    if ended.returncode != 0:
+        assert re.findall(r"^  (.+)", ended.stderr, re.M) == ["t"] and "no side was given up" in ended.stderr
+        if "insist" in sys.argv:
+            assert recover(V, "--give-up", c.peer(0), "--even-if-unreadable").returncode == 0
+            must(V, "DROP TABLE t"), load("t")
+        else:
+            assert recover(0, "--give-up", c.peer(V)).returncode == 0
+            kept, expected = 0, [(0, 0)]
+    assert must(kept, rows + "control") == expected, "the control fails"
+    got = c.sql(kept, rows + "t")
+lab.verdict(got != expected, f"the table gives {got}")
