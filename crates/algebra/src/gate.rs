@@ -15,6 +15,7 @@
 
 use exact::{Aggregate, Expr, Function, Result, Type, Value};
 
+use crate::narrowing::is_below_a_narrowing;
 use crate::one_time::{at_least_the_rows, subqueries_of_tests, test_first};
 use crate::optimize::test_ahead;
 use crate::side_checks::{Checks, asks_for_a_second_try, is_top_of_a_check, joins_a_check};
@@ -36,7 +37,7 @@ fn is_place_of_a_fence(node: &Plan) -> bool {
 
 /// Whether its idle column tells a second try what to do there.
 pub(crate) fn is_marked(node: &Plan) -> bool {
-    is_place_of_a_fence(node) || is_top_of_a_check(node)
+    is_place_of_a_fence(node) || is_top_of_a_check(node) || is_below_a_narrowing(node)
 }
 
 /// Whether the operator joins a gate.

@@ -11,6 +11,7 @@ mod existence;
 mod fallible;
 mod gate;
 mod join_keys;
+mod narrowing;
 mod one_time;
 mod optimize;
 mod pairing;

@@ -23,7 +23,7 @@ pub fn plain_form(plan: Plan) -> Plan {
 
 /// The same, also without what decides only whether it fails or which of equal values it shows. Versions differ in that.
 pub fn form_of_its_rows(plan: Plan) -> Plan {
-    let (mut plan, mut spelled) = (plan.without_side_checks(), vec![]);
+    let (mut plan, mut spelled) = (plan.without_side_checks().without_narrowings(|_| true), vec![]);
     drop_idle_sorts(&mut plan, true);
     // A value that is folded as a text is folded as itself, and so are the columns that carry it.
     plan.walk(&mut |node| {

@@ -41,14 +41,17 @@ pub fn scan(source: Source, row: &Row) -> Plan {
 /// Replaces each scan of a table by what the declared classes can make of it.
 pub fn introduce(plan: Plan, declaration: &Declaration) -> Result<Plan> {
     let mut fresh = Fresh::after([&plan]);
-    plan.rewrite(&mut |node| {
+    let varied = plan.rewrite(&mut |node| {
         Ok(match &node {
             Plan::Scan { source: Source::Named(table), columns } if on_table(declaration, table).next().is_some() => {
                 varied(&declaration.tables[table], columns, declaration, &mut fresh)
             }
             _ => node,
         })
-    })
+    })?;
+    // By a value that scenarios can set, it would make live what is otherwise fixed.
+    let sets = |node: &Plan| matches!(node, Plan::Vary { vary, .. } if !vary.after.is_empty());
+    Ok(varied.without_narrowings(|rows| rows.contains(&sets)))
 }
 
 fn varied(table: &Table, wanted: &[(usize, Column)], declaration: &Declaration, fresh: &mut Fresh) -> Plan {

@@ -155,11 +155,10 @@ fn stop_the_largest(excess_bytes: usize, limit_bytes: usize) {
             leaving_bytes += bytes;
         } else if working.largest_bytes() >= victim_bytes_min || working.bytes >= limit_bytes / MARGIN_ONE_IN {
             let (bytes, account) = working.pop();
+            let too_large =
+                || near_the_limit("this statement is its largest, with", bytes, "Ask for fewer or shorter values.");
             if !may_fit_alone(bytes, working.bytes, limit_bytes) {
-                stop(
-                    &account,
-                    near_the_limit("this statement is its largest, with", bytes, "Ask for fewer or shorter values."),
-                );
+                stop(&account, too_large());
             } else if let Some(yielded_bytes) = working.yield_to(&account, victim_bytes_min) {
                 leaving_bytes += yielded_bytes;
                 working.push(account);
@@ -167,7 +166,10 @@ fn stop_the_largest(excess_bytes: usize, limit_bytes: usize) {
             } else {
                 account.note_crowded_out();
                 if !account.restarts.order() {
-                    stop(&account, Error::crowded_out());
+                    let is_rival = |other: &Arc<Account>| other.id() != account.id() && other.bytes() > 0;
+                    let rivals_bytes: usize =
+                        Account::all().into_iter().filter(is_rival).map(|other| other.bytes()).sum();
+                    stop(&account, if rivals_bytes >= victim_bytes_min { Error::crowded_out() } else { too_large() });
                 }
             }
             leaving_bytes += bytes;

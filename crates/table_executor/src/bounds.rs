@@ -43,7 +43,7 @@ pub(crate) fn pieces(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBa
     })
 }
 
-fn long_bytes(array: &ArrayRef) -> usize {
+pub(crate) fn long_bytes(array: &ArrayRef) -> usize {
     match array.data_type() {
         DataType::Utf8View if !array.as_string_view().data_buffers().is_empty() => {
             array.as_string_view().total_buffer_bytes_used()

@@ -11,7 +11,6 @@ use exact::{Column, Result};
 
 use crate::bounds::Compact;
 use crate::lower::{Demand, Lowering, Rows, among, canonical, one_partition, reference};
-use crate::step::Operator;
 
 /// The most rows that a sort under a limit keeps in a heap, which cannot spill.
 const TOP_ROWS_MAX: usize = 100_000;
@@ -33,26 +32,6 @@ impl Lowering<'_> {
         let runs = SortExec::new(ordering.clone(), unsorted).with_preserve_partitioning(true).with_fetch(top_rows);
         let sorted = SortPreservingMergeExec::new(ordering, Arc::new(runs)).with_fetch(top_rows);
         Ok(Rows::new(Arc::new(sorted), columns))
-    }
-
-    /// An operator with these columns of the input, each of whose streams is sorted. Rows that agree on `together` are in
-    /// one stream.
-    pub(crate) async fn sort_within(
-        &mut self,
-        input: &Plan,
-        columns: &[Column],
-        together: &[Column],
-        keys: &[SortKey],
-    ) -> Result<Operator> {
-        let mut rows = self.lower(input, Demand::of(columns.iter().copied())).await?;
-        let mut with_keys = columns.to_vec();
-        let ordering = self.ordering(&mut rows, &mut with_keys, keys);
-        let mut rows = self.bring_together(rows, with_keys, together, self.estimate(input).rows)?;
-        if let Some(ordering) = ordering {
-            rows.operator =
-                Arc::new(SortExec::new(ordering, Compact::after(rows.operator)).with_preserve_partitioning(true));
-        }
-        Ok(rows.finish(columns))
     }
 
     /// Adds the keys to `columns`, in a form whose bytes sort as their values do. None, if there are no keys.

@@ -13,9 +13,12 @@ mod aliases;
 mod conditions;
 mod order;
 mod percentiles;
+mod prefixes;
 mod prune;
 mod region;
 mod share;
+
+use std::cell::RefCell;
 
 pub(crate) use ahead::test_ahead;
 pub use aliases::without_aliases;
@@ -36,7 +39,9 @@ pub fn optimize(plan: Plan, sources: &Sources) -> Result<Plan> {
     let careful = plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Terms(_), .. }));
     let plan = prune(plan).rewrite(&mut |plan| percentiles::counted_first(simplify(plan)?, sources, &mut fresh))?;
     plan.check()?;
-    let plan = Optimizer { sources, careful }.filtered(plan, vec![])?;
+    let fresh = RefCell::new(fresh);
+    let plan = Optimizer { sources, careful, fresh: &fresh }.filtered(plan, vec![])?;
+    let mut fresh = fresh.into_inner();
     let plan = prune(plan.keep(columns.clone())).rewrite(&mut |plan| Ok(share::share(plan, &mut fresh)))?;
     Ok(plan.keep(columns))
 }
@@ -56,6 +61,7 @@ fn simplify(mut plan: Plan) -> Result<Plan> {
 struct Optimizer<'a> {
     sources: &'a Sources,
     careful: bool,
+    fresh: &'a RefCell<Fresh>,
 }
 
 impl Optimizer<'_> {

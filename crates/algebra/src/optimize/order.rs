@@ -6,13 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use exact::{Column, Expr, Function, Result};
+use exact::{Column, Expr, Function, Result, Type};
 
 use super::Optimizer;
 use super::conditions::reads_only;
+use super::prefixes::PrefixTest;
 use super::region::{Action, Item, Region};
 use crate::estimate::Estimate;
-use crate::{JoinKind, Plan, Source, Sources, estimate_rows};
+use crate::{JoinKind, Plan, Source, Sources, estimate_rows, join_keys};
 
 /// The largest input is streamed, unless it is thought to have shrunk this many times below the other side. To build
 /// on it by mistake costs far more than to stream it by mistake.
@@ -28,6 +29,9 @@ const PRODUCT_ROW_COST: f64 = 64.0;
 /// Of tables, such a join is built on, which costs so many times a look-up once it has too many rows for the cache.
 const BUILT_ROW_COST: f64 = 8.0;
 const CACHED_ROWS_MAX: f64 = 200_000.0;
+
+/// Texts are joined to their [prefixes](super::prefixes) by a key if each would otherwise be compared with so many.
+const PREFIXES_COMPARED_MIN: f64 = 32.0;
 
 /// A key that has grown to so many parts is written out no further.
 const KEY_PARTS_MAX: usize = 100;
@@ -193,7 +197,7 @@ impl<'a> Forest<'a> {
 
     /// Places on a tree what should not wait for its next join.
     fn settle(&mut self, tree: usize) {
-        let Optimizer { sources, careful } = self.optimizer;
+        let Optimizer { sources, careful, .. } = self.optimizer;
         let rows = self.trees[&tree].estimate.rows;
         let weight = self.trees[&tree].weight;
         let small = self.trees.values().any(|other| other.weight > weight);
@@ -323,6 +327,37 @@ impl<'a> Forest<'a> {
         true
     }
 
+    /// A further key for the join of two trees, if one's texts have to begin with the other's and those `on` leave many pairs.
+    fn key_by_prefix(&mut self, pair: [usize; 2], on: &[Expr]) -> Option<Expr> {
+        // One that can fail is tested after the join.
+        let survey = self.survey();
+        let due = self
+            .waiting()
+            .filter(|(item, _)| survey[*item].0 == Trees::from(pair))
+            .filter_map(|(_, it)| it.condition());
+        let tests = Vec::from_iter(on.iter().chain(due).filter_map(PrefixTest::of));
+        if tests.is_empty() {
+            return None;
+        }
+        [pair, [pair[1], pair[0]]].into_iter().find_map(|[texts, prefixes]| {
+            let (ours, theirs) = (&self.trees[&texts], &self.trees[&prefixes]);
+            let (own, other) = (ours.plan.columns(), theirs.plan.columns());
+            let is_of =
+                |value: &Expr, columns| !value.columns().is_empty() && reads_only(value, columns) && !value.can_fail();
+            let test = tests.iter().find(|test| is_of(&test.text, &own) && is_of(&test.start, &other))?;
+            let keys = join_keys(on, &own).0;
+            let pairs =
+                ours.estimate.matches(&theirs.estimate, &Vec::from_iter(keys.iter().map(|it| (&it.left, &it.right))));
+            let is_keyed = ours.plan.contains(&|node| matches!(node, Plan::Series { .. })) && !keys.is_empty();
+            (pairs >= PREFIXES_COMPARED_MIN * ours.estimate.rows && !is_keyed).then_some(())?;
+            let length = self.optimizer.fresh.borrow_mut().column(Type::Int4);
+            let (lengths, key) = test.key(length).ok()?;
+            let plan = &mut self.tree(texts).plan;
+            *plan = plan.take().series(length, lengths);
+            Some(key)
+        })
+    }
+
     fn join(&mut self, left: usize, right: usize) {
         let pair = Trees::from([left, right]);
         let mut on = vec![];
@@ -342,6 +377,8 @@ impl<'a> Forest<'a> {
                 }
             }
         }
+        let key = self.key_by_prefix([left, right], &on);
+        on.splice(..0, key);
         let built = self.trees.remove(&right).expect("the pair are trees");
         self.tree_of_leaf.iter_mut().filter(|tree| **tree == right).for_each(|tree| *tree = left);
         let sources = self.optimizer.sources;

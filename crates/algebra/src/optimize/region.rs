@@ -154,7 +154,7 @@ impl<'a> Region<'a> {
                 Ok(())
             }
             _ => {
-                let Optimizer { sources, careful } = self.optimizer;
+                let Optimizer { sources, careful, .. } = self.optimizer;
                 let on = on.into_iter().map(|c| conditions::without_null_tests(c, [&left, &right], sources));
                 let on = on.collect::<Result<_>>()?;
                 self.take_apart(left, above)?;

@@ -57,6 +57,8 @@ pub struct PlanBuilder {
     pub marks: BTreeMap<Column, Column>,
     /// What PostgreSQL computes whole. The uses of all `WITH` queries that can fail are among them, materialised or not.
     pub whole: WholeParts,
+    /// For each domain of a subquery, by its first key: the columns of the outer rows, each with its copy there.
+    domains: BTreeMap<Column, Vec<(Column, Column)>>,
     /// The columns whose values have to be the same in several copies of a plan.
     pub computed_twice: Columns,
     /// The sort keys that no `ORDER BY` has asked for.
@@ -169,6 +171,10 @@ impl PlanBuilder {
                 let answer = answer.iter().map(|column| *renamed.get(column).unwrap_or(column)).collect();
                 self.whole.per_row.insert(copied, answer);
             }
+            if let Some(copies) = self.domains.get(&original) {
+                let name = |column: &Column| *renamed.get(column).unwrap_or(column);
+                self.domains.insert(copied, copies.iter().map(|(outer, copy)| (name(outer), name(copy))).collect());
+            }
             if self.whole.holders.contains(&original) {
                 self.whole.holders.insert(copied);
             }
@@ -213,6 +219,9 @@ impl PlanBuilder {
             (true, false) => |query, _| query,
         };
         fence::put_up(&mut plan, &self.fences.keys().copied().collect(), for_values, &mut self.fresh);
+        if !self.domains.is_empty() && !self.is_for_tracing && !self.marks_outer_rows {
+            self.narrow_domains(&mut plan, vec![]);
+        }
         self.repeatable(plan)
     }
 

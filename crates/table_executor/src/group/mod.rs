@@ -11,7 +11,6 @@
 //! met in a group, it stops trying, and hands each further row on as a group of its own.
 
 mod parted;
-mod spill;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -26,10 +25,10 @@ use exact::{Accumulator, Aggregate, Column, Result, Type, Vector, lanes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use self::parted::Parted;
-use self::spill::Spill;
 use crate::bounds::pieces;
 use crate::compute::{Chain, Feed};
 use crate::frame::Frame;
+use crate::scatter::Scatter;
 use crate::step::Step;
 use crate::{BATCH_ROWS, Batches, batch, schema};
 pub(crate) use keys::rows::Numbering;
@@ -159,7 +158,7 @@ struct Run {
     /// Until it ends.
     input: Option<Feed>,
     memory: MemoryReservation,
-    spill: Option<Spill>,
+    spill: Option<Scatter>,
     /// Once it has given up: how many more rows it hands on ungrouped. More than were expected are grouped again.
     rows_to_pass: Option<usize>,
     context: Arc<TaskContext>,
@@ -184,14 +183,16 @@ impl Run {
             if self.group.additive || (self.input.is_none() && self.spill.is_none()) {
                 return Ok(Some(stream::iter(groups).boxed()));
             }
-            let spill = self.spill.get_or_insert_with(|| Spill::new(&self.group, &self.context));
+            let Group { schema, keys, spills, .. } = &*self.group;
+            let spill =
+                self.spill.get_or_insert_with(|| Scatter::new(schema.clone(), keys.len(), *spills, &self.context));
             for rows in groups {
                 pieces(rows?).try_for_each(|rows| spill.write(&rows?))?;
                 tokio::task::yield_now().await;
             }
         }
         self.memory.free();
-        match self.spill.as_mut().map(Spill::take_file).transpose()?.flatten() {
+        match self.spill.as_mut().map(Scatter::take_file).transpose()?.flatten() {
             Some(parts) => Arc::new(self.group.merging()).start(vec![parts], self.context.clone()).map(Some),
             None => Ok(None),
         }

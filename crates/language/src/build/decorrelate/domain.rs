@@ -10,6 +10,7 @@ use itertools::Itertools;
 
 use super::answer::or_of_no_rows;
 use super::{Decorrelator, depends};
+use crate::build::defined_in;
 use crate::build::expr::{bigint, boolean_call, identity, is_null, substitute};
 use crate::build::mark::{FIRST_OF_OUTER_ROWS, mark};
 use crate::build::repeatable::unsteady_columns;
@@ -147,6 +148,8 @@ impl Decorrelator<'_> {
     fn domain_values(&mut self, domain: &CorrelationDomain) -> Result<(Plan, Vec<Column>)> {
         let values = self.builder.copy_plan(&domain.values)?;
         let keys = values.columns();
+        let copies = defined_in(&domain.values).into_iter().zip(defined_in(&values)).collect();
+        self.builder.domains.extend(keys.first().map(|key| (*key, copies)));
         Ok((values, keys))
     }
 

@@ -8,6 +8,7 @@ mod answer;
 mod checks;
 mod domain;
 mod guard;
+mod narrow;
 
 use algebra::{JoinKind, Plan, join_keys};
 use exact::{Aggregate, Column, Expr, Function, Result};

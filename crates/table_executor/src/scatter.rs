@@ -1,7 +1,8 @@
-//! Groups on disk, split by their hash so that each file can be merged alone.
+//! Rows on disk, split by the hash of their first columns so that each file has whole groups or partitions.
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
+use arrow::datatypes::SchemaRef;
 use datafusion::common::hash_utils::create_hashes;
 use datafusion::error::DataFusionError;
 use datafusion::execution::TaskContext;
@@ -10,18 +11,17 @@ use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use exact::Result;
 use futures::{StreamExt, TryStreamExt};
 
-use super::Group;
 use crate::failure::ours;
 use crate::{Batches, batch, compact};
 
-/// The files that one aggregate has open.
+/// The files that one operator has open.
 const FILES: usize = 16;
 
 /// Takes the next rows of a file, or with `None` closes it and reads it back. DataFusion does not export the type
 /// of an open spill file, so a closure holds it.
 type File = Box<dyn FnMut(Option<&RecordBatch>) -> Result<Option<Batches>, DataFusionError> + Send>;
 
-pub(super) struct Spill {
+pub(crate) struct Scatter {
     disk: SpillManager,
     files: Vec<Option<File>>,
     key_count: usize,
@@ -29,14 +29,15 @@ pub(super) struct Spill {
     hasher: foldhash::quality::FixedState,
 }
 
-impl Spill {
-    pub fn new(group: &Group, context: &TaskContext) -> Spill {
+impl Scatter {
+    /// For rows that have been through so many files already.
+    pub fn new(schema: SchemaRef, key_count: usize, spills: u64, context: &TaskContext) -> Scatter {
         let metrics = SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0);
-        Spill {
-            disk: SpillManager::new(context.runtime_env(), metrics, group.schema.clone()),
+        Scatter {
+            disk: SpillManager::new(context.runtime_env(), metrics, schema),
             files: (0..FILES).map(|_| None).collect(),
-            key_count: group.keys.len(),
-            hasher: foldhash::quality::FixedState::with_seed(group.spills + 1),
+            key_count,
+            hasher: foldhash::quality::FixedState::with_seed(spills + 1),
         }
     }
 
@@ -66,7 +67,7 @@ impl Spill {
 }
 
 fn open(disk: SpillManager) -> Result<File> {
-    let mut file = disk.create_in_progress_file("groups").map_err(ours)?;
+    let mut file = disk.create_in_progress_file("rows").map_err(ours)?;
     Ok(Box::new(move |rows| match rows {
         Some(rows) => file.append_batch(rows).map(|_| None),
         None => {
