@@ -277,5 +277,12 @@ mod tests {
         assert_eq!((lone.0.stop_reason(), cache.load(Relaxed)), (None, 0));
         free(1, LIMIT_MIB << 20, &[Arc::downgrade(&cache) as _]);
         assert!(!lone.0.stop_reason().unwrap().is_crowded_out());
+        drop(lone);
+
+        // One that would fit but for the node's own needs, and cannot start again, has no others to blame.
+        let modest = Account::current();
+        let _rows = Scope::new(modest.meter.clone()).run(|| std::hint::black_box(vec![0u8; 12 << 20])).unwrap();
+        stop_the_largest(1, LIMIT_MIB << 20);
+        assert!(!modest.stop_reason().unwrap().is_crowded_out());
     }
 }

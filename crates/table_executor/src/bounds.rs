@@ -43,6 +43,11 @@ pub(crate) fn pieces(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBa
     })
 }
 
+/// What the rows take. A slice would report the whole buffer that it is cut from.
+pub(crate) fn size_bytes(rows: &RecordBatch) -> usize {
+    rows.columns().iter().map(|array| size_of::<u128>() * rows.num_rows() + long_bytes(array)).sum()
+}
+
 pub(crate) fn long_bytes(array: &ArrayRef) -> usize {
     match array.data_type() {
         DataType::Utf8View if !array.as_string_view().data_buffers().is_empty() => {

@@ -8,8 +8,9 @@ use algebra::Source;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::TaskContext;
-use exact::Result;
+use exact::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use crate::failure::ours;
 use crate::scan::TableFile;
@@ -31,6 +32,12 @@ pub enum Input {
 pub type Inputs = BTreeMap<Source, Input>;
 
 impl Input {
+    /// One that can be read once, with all its columns.
+    pub(crate) fn once(batches: Batches) -> Input {
+        let batches = Mutex::new(Some(batches));
+        Input::Scan(Arc::new(move |_| batches.lock().take().ok_or_else(|| Error::internal("rows were read twice"))))
+    }
+
     fn scan(&self, positions: Vec<usize>) -> Result<Batches> {
         Ok(match self.clone() {
             Input::Scan(scan) => scan(&positions)?,

@@ -1,16 +1,16 @@
 //! Reading one side of a join into memory, for as long as there is room.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use datafusion::physical_plan::execute_stream;
-use exact::{Column, Error, Expr, Result, Value, Vector};
+use exact::{Column, Expr, Result, Value, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::failure::ours;
 use crate::lower::{Lowering, Rows};
-use crate::{Batches, Input, batch, schema};
+use crate::{Input, batch, schema};
 
 /// A larger side is joined by sorting, however much memory there is.
 const SIDE_BYTES_MAX: usize = 4 << 30;
@@ -56,7 +56,7 @@ impl Lowering<'_> {
                     part.into_batch()
                 };
                 let all = stream::iter(parts).map(hand_on).chain(unread).boxed();
-                return Ok(Read::TooLarge(Rows::read(once(all), columns)));
+                return Ok(Read::TooLarge(Rows::read(Input::once(all), columns)));
             }
         }
         let whole = |(place, column): (usize, Column)| {
@@ -89,15 +89,6 @@ impl Lowering<'_> {
                 && bytes <= self.options.thresholds.shrink(SIDE_BYTES_MAX)
                 && memory.try_resize(bytes).is_ok())
     }
-}
-
-/// An input that can be read once.
-fn once(batches: Batches) -> Input {
-    let batches = Mutex::new(Some(batches));
-    Input::Scan(Arc::new(move |_| {
-        let batches = batches.lock().ok().and_then(|mut batches| batches.take());
-        batches.ok_or_else(|| Error::internal("a join's side was read twice"))
-    }))
 }
 
 impl Side {

@@ -237,6 +237,38 @@ fn windows_over_text_and_over_nulls_need_little() {
     );
 }
 
+#[test]
+fn windows_and_sorts_of_more_rows_than_fit_spill() {
+    let service = small_node();
+    let mut client = connect(&service, 0);
+    let events = "CREATE TABLE events AS SELECT i % 4000 AS account, md5((i % 59400)::text) AS event, i AS received,
+        repeat(md5(i::text), 60) AS properties FROM generate_series(1, 60000) i";
+    client.execute(events).unwrap();
+    let numbered =
+        "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY event ORDER BY received DESC) AS copy FROM events) e
+        WHERE copy = 1";
+    for latest in [numbered, "SELECT DISTINCT ON (event) * FROM events ORDER BY event, received DESC"] {
+        client.execute(&format!("DROP TABLE IF EXISTS latest; CREATE TABLE latest AS {latest}")).unwrap();
+        assert_eq!(scalar(&mut client, "SELECT count(*) || ' from ' || min(received) FROM latest"), "59400 from 601");
+    }
+}
+
+/// Without a key it would compare 400 million pairs, and without the filter all those of a million calls.
+#[test]
+fn calls_are_rated_by_their_longest_prefix_without_comparing_all_pairs() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut client = connect(&service, 0);
+    let tables = "CREATE TABLE deck AS SELECT i::text AS prefix, i AS rate FROM generate_series(1, 20000) i;
+        CREATE TABLE calls AS SELECT i AS id, i || '00000' AS dialled FROM generate_series(1, 1000000) i";
+    client.execute(tables).unwrap();
+    let rated =
+        "SELECT count(rate) FROM calls LEFT JOIN LATERAL (SELECT rate FROM deck WHERE dialled LIKE prefix || '%'
+        ORDER BY length(prefix) DESC LIMIT 1) best ON true WHERE id <= 20000";
+    let plan = client.execute(&format!("EXPLAIN {rated}")).unwrap().golden_rows().concat().join("\n");
+    assert!(plan.contains("Series") && plan.matches("<= 20000").count() > 1, "{plan}");
+    assert_eq!(scalar(&mut client, rated), "20000");
+}
+
 fn small_node() -> Service {
     let mut service = Service::start(WHATIF, 1).unwrap();
     service.restart_with_flags(0, &["--memory-mib", "256"]).unwrap();
