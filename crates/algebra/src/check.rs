@@ -20,7 +20,7 @@ impl Plan {
             return Err(Error::internal(format!("the plan reads column #{}, which its input lacks", missing.id)));
         }
         match self {
-            Plan::Keep { .. } | Plan::Aggregate { .. } | Plan::Union { .. } => {
+            Plan::Keep { .. } | Plan::Aggregate { .. } | Plan::Union { .. } | Plan::Recursion { .. } => {
                 return Ok(self.columns().into_iter().collect());
             }
             Plan::Join { kind, .. } if !kind.is_existence_test() => columns.extend(others.into_iter().flatten()),

@@ -16,6 +16,8 @@ impl Display for Source {
             Source::Stage(number) => write!(f, "stage {number}"),
             Source::FirstShard => f.write_str("the first shard"),
             Source::OwnHashes => f.write_str("the shard's own hashes"),
+            Source::Round(0) => f.write_str("the last round"),
+            Source::Round(number) => write!(f, "input {number}"),
         }
     }
 }
@@ -44,7 +46,10 @@ impl Display for Staged {
 
 fn write_tree(plan: &Plan, depth: usize, f: &mut Formatter<'_>) -> fmt::Result {
     writeln!(f, "{:indent$}{}", "", operator(plan).trim_end(), indent = 2 * depth)?;
-    plan.inputs().into_iter().try_for_each(|input| write_tree(input, depth + 1, f))
+    plan.inputs().into_iter().try_for_each(|input| write_tree(input, depth + 1, f))?;
+    let Some(step) = plan.step() else { return Ok(()) };
+    writeln!(f, "{:indent$}Each round", "", indent = 2 * (depth + 1))?;
+    write_tree(step, depth + 2, f)
 }
 
 fn operator(plan: &Plan) -> String {
@@ -69,6 +74,19 @@ fn operator(plan: &Plan) -> String {
             format!("Series #{} from {} to {} step {}", column.id, series.start, series.stop, series.step)
         }
         Plan::Union { columns, .. } => format!("Union {}", listed(columns)),
+        Plan::Recursion { recursion, .. } => {
+            let at = |places: &[usize]| listed(&Vec::from_iter(places.iter().map(|place| recursion.columns[*place])));
+            let (distinct, rows) = (
+                if recursion.is_distinct { ", distinct" } else { "" },
+                recursion.rows.iter().map(|it| listed(it)).join("; "),
+            );
+            format!(
+                "Recursion ({}) by ({}) in order ({}) over ({rows}){distinct}",
+                listed(&recursion.columns),
+                at(&recursion.partition),
+                at(recursion.order.as_slice())
+            )
+        }
         Plan::Sort { keys, .. } => format!("Sort {}", keys.iter().map(sort_key).join(", ")),
         Plan::Limit { offset: Expr::Literal(exact::Value::Null, _), count, .. } => format!("Limit {count}"),
         Plan::Limit { offset, count, .. } => format!("Limit {count} offset {offset}"),

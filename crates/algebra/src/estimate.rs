@@ -12,6 +12,8 @@ const UNKNOWN_ROWS: f64 = 10.0;
 const UNKNOWN_SHARE: f64 = 1.0 / 3.0;
 /// So many that no share of them is rounded up to one row.
 const MANY_ROWS: f64 = 1e15;
+/// How many a recursion is taken to have.
+const ROUNDS: f64 = 10.0;
 const PATTERN_SHARE: f64 = 0.1;
 const NULL_SHARE: f64 = 0.05;
 
@@ -95,6 +97,17 @@ impl Estimate {
                     let spreads = plan.columns().into_iter().map(|column| largest.spread(&column.into()));
                     estimate.columns.extend(columns.iter().copied().zip(spreads));
                 }
+                estimate
+            }
+            Plan::Recursion { inputs, recursion } => {
+                let seed = of(&inputs[0]);
+                let mut estimate =
+                    Estimate::new(inputs[1..].iter().map(|input| of(input).rows).fold(seed.rows * ROUNDS, f64::max));
+                let carried = recursion
+                    .partition
+                    .iter()
+                    .map(|at| (recursion.columns[*at], seed.spread(&recursion.rows[0][*at].into())));
+                estimate.columns.extend(carried);
                 estimate
             }
             Plan::Limit { input, count, .. } => {

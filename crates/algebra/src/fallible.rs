@@ -20,6 +20,7 @@ impl Plan {
         use OrderedSet::{PercentileCont, PercentileDisc};
         let is_open = |argument: &Expr| !argument.columns().is_empty();
         let rejects_some_arguments = match self {
+            Plan::Recursion { recursion, .. } => recursion.step.contains(&|node| node.operator_can_fail(fails)),
             Plan::Series { series, .. } => is_open(&series.step),
             Plan::Window { window, .. } => window.calls.iter().any(|(_, call)| match call.function {
                 WindowFunction::Ntile => is_open(&call.arguments[0]),
@@ -65,7 +66,8 @@ impl SafeColumns {
         let fails = plan.operator_can_fail(&Expr::can_fail) || !plan.reads().is_subset(&self.0);
         let own = plan.defines();
         let is_safe = |place: usize| match plan {
-            Plan::Scan { .. } => true,
+            // It computes all its columns in any case.
+            Plan::Scan { .. } | Plan::Recursion { .. } => true,
             Plan::Values { rows, .. } => !rows.iter().any(|row| row[place].can_fail()),
             Plan::Union { inputs, .. } => inputs.iter().all(|input| self.0.contains(&input.columns()[place])),
             Plan::Aggregate { aggregates, .. } => {

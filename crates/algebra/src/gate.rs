@@ -102,7 +102,10 @@ impl Plan {
     /// that may fail for want of a fence, or a side check that may not be due.
     pub fn has_failing_subquery(&self) -> bool {
         self.contains(&|node| {
-            node.failing_subquery().is_some() || is_place_of_a_fence(node) || asks_for_a_second_try(node)
+            node.failing_subquery().is_some()
+                || is_place_of_a_fence(node)
+                || asks_for_a_second_try(node)
+                || node.step().is_some_and(Plan::has_failing_subquery)
         })
     }
 
@@ -135,7 +138,12 @@ impl Plan {
 
     fn with_gates(mut self) -> Result<Plan> {
         let mut fresh = Fresh::after([&self]);
-        self = self.rewrite(&mut |node| Ok(if is_place_of_a_fence(&node) { node.fenced() } else { node }))?;
+        self = self.rewrite(&mut |mut node| {
+            if let Plan::Recursion { recursion, .. } = &mut node {
+                recursion.step = recursion.step.take().with_gates()?;
+            }
+            Ok(if is_place_of_a_fence(&node) { node.fenced() } else { node })
+        })?;
         let can_fail = |node: &Plan| node.failing_subquery().is_some();
         test_first(&mut self, &can_fail);
         let tests = subqueries_of_tests(&self);

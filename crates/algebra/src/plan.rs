@@ -4,7 +4,7 @@ use exact::{Aggregate, Column, Expr, Result, Series, SortedRows, Type, Vector, W
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::Source;
+use crate::{Recursion, Source};
 
 /// A bag of rows. Each column is defined by exactly one operator, and keeps its number in the operators above.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub enum Plan {
     Limit { input: Box<Plan>, offset: Expr, count: Expr },
     /// The input's columns, then what a scenario makes of some. Replaced by ordinary operators before the plan runs.
     Vary { input: Box<Plan>, vary: Vary },
+    /// The rows of all rounds: first those of the first input, and then what the step makes of the round before, until that is nothing.
+    Recursion { inputs: Vec<Plan>, recursion: Box<Recursion> },
 }
 
 /// Which rows a join gives.
@@ -184,7 +186,7 @@ impl Plan {
     fn add_columns(&self, columns: &mut Vec<Column>) {
         governor::checkpoint();
         match self {
-            Plan::Union { .. } => {}
+            Plan::Union { .. } | Plan::Recursion { .. } => {}
             Plan::Keep { columns: own, .. } | Plan::Aggregate { keys: own, .. } => columns.extend(own),
             Plan::Join { kind, left, .. } if kind.is_existence_test() => left.add_columns(columns),
             _ => self.each_input().for_each(|input| input.add_columns(columns)),
@@ -214,6 +216,7 @@ impl Plan {
                 defined.extend(columns.iter().map(|(_, column)| *column))
             }
             Plan::Values { columns, .. } | Plan::Union { columns, .. } => defined.extend(columns),
+            Plan::Recursion { recursion, .. } => defined.extend(&recursion.columns),
             Plan::Window { window, .. } => defined.extend(window.calls.iter().map(|(column, _)| *column)),
             Plan::Extend { column, .. }
             | Plan::Series { column, .. }

@@ -20,6 +20,8 @@ pub enum Source {
     FirstShard,
     /// A row in each shard, with the least and the greatest `Function::Hash` of the keys that belong there.
     OwnHashes,
+    /// Only in the step of a [recursion](crate::Recursion): the last round's rows, or those of a further input.
+    Round(u32),
 }
 
 /// Where a source's rows lie.

@@ -21,7 +21,7 @@ macro_rules! inputs {
             | Plan::Limit { input, .. }
             | Plan::Vary { input, .. } => (Some(input.$unbox()), None, [].$iter()),
             Plan::Join { left, right, .. } => (Some(left.$unbox()), Some(right.$unbox()), [].$iter()),
-            Plan::Union { inputs, .. } => (None, None, inputs.$iter()),
+            Plan::Union { inputs, .. } | Plan::Recursion { inputs, .. } => (None, None, inputs.$iter()),
         };
         left.into_iter().chain(right).chain(many)
     }};
@@ -96,6 +96,7 @@ impl Plan {
             Plan::Sort { keys, .. } => columns.extend(keys.iter().map(|key| key.column)),
             Plan::Window { window, .. } => columns.extend(window.sort_keys().iter().map(|key| key.column)),
             Plan::Vary { vary, .. } => columns.extend(vary.reads()),
+            Plan::Recursion { recursion, .. } => columns.extend(recursion.rows.iter().flatten().copied()),
             Plan::Union { inputs, .. } => columns.extend(inputs.iter().flat_map(Plan::columns)),
             _ => {}
         }
@@ -153,6 +154,7 @@ impl Plan {
         self.walk(&mut |plan| {
             plan.exprs().into_iter().for_each(|expr| rules.include(expr));
             match plan {
+                Plan::Recursion { recursion, .. } => rules = recursion.step.zone_rules(std::mem::take(&mut rules)),
                 Plan::Series { series, .. } => rules.include_zone(series.zone),
                 Plan::Window { window, .. } => {
                     window.calls.iter().for_each(|(_, call)| rules.include_zone(call.frame.zone))
@@ -165,13 +167,15 @@ impl Plan {
 
     /// Whether it makes a date of a text with the month first.
     pub fn reads_month_first(&self) -> bool {
-        self.contains(&|plan| plan.exprs().into_iter().any(|expr| expr.contains(&Expr::reads_month_first)))
+        let reads = |plan: &Plan| plan.exprs().into_iter().any(|expr| expr.contains(&Expr::reads_month_first));
+        self.contains(&|plan| reads(plan) || plan.step().is_some_and(Plan::reads_month_first))
     }
 
     /// The same plan as it is run for a session with these settings. With the day first, each such cast refuses a text whose order matters.
     pub fn for_reader(mut self, dates: exact::Dates) -> Plan {
         if dates.is_day_first() {
             self.walk_mut(&mut |plan| plan.exprs_mut().into_iter().for_each(Expr::refuse_ambiguous_dates));
+            self.each_step_mut(&mut |step| *step = step.take().for_reader(dates));
         }
         self
     }
@@ -224,6 +228,9 @@ impl Plan {
             }
             Plan::Aggregate { keys, aggregates, .. } => {
                 keys.iter_mut().chain(aggregates.iter_mut().map(|(column, _)| column)).collect()
+            }
+            Plan::Recursion { recursion, .. } => {
+                recursion.columns.iter_mut().chain(recursion.rows.iter_mut().flatten()).collect()
             }
             Plan::Sort { keys, .. } => keys.iter_mut().map(|key| &mut key.column).collect(),
             Plan::Vary { vary, .. } => {

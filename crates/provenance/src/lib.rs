@@ -46,6 +46,7 @@ mod refresh;
 mod registry;
 mod repeatable;
 mod resolution;
+mod rounds;
 mod show;
 mod sink;
 mod specialise;

@@ -29,6 +29,7 @@ pub fn lineage(
     edited: impl Fn(Plan) -> Plan,
     sources: &Sources,
 ) -> Result<Plan> {
+    crate::rounds::check_can_be_traced(plan)?;
     let source = Source::Named(table.name.clone());
     let mut fresh = Fresh::after([plan]);
     let mut row: Vec<_> = table.columns.iter().map(|column| fresh.column(column.ty)).collect();
@@ -130,11 +131,11 @@ fn same(left: &[Column], right: &[Column]) -> Vec<Expr> {
     left.iter().zip(right).map(same).collect()
 }
 
-struct Tracer<'a> {
-    source: &'a Source,
+pub(crate) struct Tracer<'a> {
+    pub source: &'a Source,
     /// The columns that carry the table's row.
-    row: &'a [Column],
-    fresh: Fresh,
+    pub row: &'a [Column],
+    pub fresh: Fresh,
 }
 
 impl Tracer<'_> {
@@ -223,7 +224,7 @@ impl Tracer<'_> {
 
     /// For each scan of the table, the plan's rows beside those that fed them through that scan. Each result has the
     /// traced row and those of the plan's columns that are `needed`.
-    fn traced(&mut self, plan: &Plan, needed: &Columns) -> Vec<Plan> {
+    pub(crate) fn traced(&mut self, plan: &Plan, needed: &Columns) -> Vec<Plan> {
         let with = |more: &mut dyn Iterator<Item = Column>| needed.iter().copied().chain(more).collect::<Columns>();
         let is_needed = plan.defines().iter().any(|column| needed.contains(column));
         match plan {
@@ -246,6 +247,9 @@ impl Tracer<'_> {
             }
             Plan::Limit { input, .. } if plan.is_fence() => {
                 self.traced(input, needed).into_iter().map(Plan::fenced).collect()
+            }
+            Plan::Recursion { inputs, recursion } => {
+                Vec::from_iter(self.through_rounds(plan, inputs, recursion).expect("its step has been closed before"))
             }
             Plan::Aggregate { input, keys, .. } => self.joined_back(plan, input, keys),
             Plan::Limit { input, .. } | Plan::Window { input, .. } => self.joined_back(plan, input, &input.columns()),

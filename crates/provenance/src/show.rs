@@ -99,6 +99,12 @@ impl Speller<'_> {
                 return Ok(input);
             }
             Plan::Aggregate { .. } | Plan::Union { .. } if !is_live(&plan) => return Ok(plan),
+            Plan::Recursion { ref recursion, .. } => {
+                for column in recursion.columns.iter().filter(|_| is_live(&plan)) {
+                    self.variables.insert(*column, vec![text("recursion("), shown(*column), text(")")]);
+                }
+                return Ok(plan);
+            }
             Plan::Aggregate { .. } => return self.open_groups(plan),
             Plan::Union { inputs, columns } => return self.open_union(inputs, columns),
             _ => {}
@@ -311,6 +317,7 @@ fn listed(phrases: impl IntoIterator<Item = Phrase>, separator: &str) -> Phrase 
 fn top_aggregate(plan: &Plan) -> Option<&Plan> {
     match plan {
         Plan::Aggregate { .. } => Some(plan),
+        Plan::Recursion { .. } => None,
         _ => plan.inputs().first().filter(|_| plan.inputs().len() == 1).and_then(|input| top_aggregate(input)),
     }
 }

@@ -133,6 +133,7 @@ impl Twins<'_> {
             Plan::Aggregate { keys: columns, .. } | Plan::Values { columns, .. } => {
                 Origin { values: columns.clone(), twin_numbers: vec![] }
             }
+            Plan::Recursion { recursion, .. } => Origin { values: recursion.columns.clone(), twin_numbers: vec![] },
             Plan::Keep { input, columns } => {
                 let origin = self.origin(input);
                 *columns = columns.iter().chain(&origin.values).chain(&origin.twin_numbers).copied().unique().collect();

@@ -133,7 +133,7 @@ fn visit_scans(plan: &mut Plan, ignores_repeats: bool, visit: &mut impl FnMut(&m
         Plan::Aggregate { aggregates, .. } => aggregates
             .iter()
             .all(|(_, aggregate)| aggregate.distinct || matches!(aggregate.fold, Fold::Min | Fold::Max)),
-        Plan::Limit { .. } | Plan::Window { .. } => false,
+        Plan::Limit { .. } | Plan::Window { .. } | Plan::Recursion { .. } => false,
         _ => ignores_repeats,
     };
     plan.inputs_mut().into_iter().for_each(|input| visit_scans(input, below, visit));

@@ -130,6 +130,7 @@ impl<'a> Lowering<'a> {
                 self.series(input, *column, series, &demand.columns | &plan.reads()).boxed()
             }
             Plan::Union { inputs, columns } => self.union(inputs, columns, demand).boxed(),
+            Plan::Recursion { inputs, recursion } => self.recursion(inputs, recursion).boxed(),
             Plan::Sort { input, keys } => self.sort(input, keys, demand).boxed(),
             Plan::Limit { input, offset, count } => self.limit(input, offset, count, demand).boxed(),
             Plan::Vary { .. } => {

@@ -180,6 +180,12 @@ impl Context {
         self.claim(0, 0)
     }
 
+    /// For a run of its own within this one.
+    pub fn limits_of_a_part(&self) -> Limits {
+        let memory_bytes = self.limits.memory_bytes.saturating_sub(self.claimed_bytes + self.held_bytes);
+        Limits { memory_bytes, ..self.limits }
+    }
+
     /// What is accounted as held.
     pub fn held_bytes(&self) -> usize {
         self.held_bytes

@@ -61,7 +61,7 @@ pub enum Outcome {
 
 /// Runs a plan without `Vary` or parameters. An error is the plan's own: an expression fails on a row that reaches it.
 pub fn run(plan: &Plan, inputs: &Inputs, limits: Limits) -> Result<Outcome> {
-    let begin = || Run { inputs: Cow::Borrowed(inputs), context: Context::new(plan, limits) };
+    let begin = || Run::of(plan, inputs, limits);
     match begin().answer(plan) {
         Err(error) if error.code == Code::OUT_OF_MEMORY => begin().remainder(plan.clone()).map(Outcome::Declined),
         answer => answer.map(Outcome::Answered),
@@ -86,7 +86,7 @@ fn with_columns(mut table: Table, columns: impl IntoIterator<Item = (Column, Vec
 
 /// A limit, a series and a window may refuse the values of expressions that do not fail themselves.
 fn can_fail(operator: &Plan) -> bool {
-    matches!(operator, Plan::Limit { .. } | Plan::Series { .. } | Plan::Window { .. })
+    matches!(operator, Plan::Limit { .. } | Plan::Series { .. } | Plan::Window { .. } | Plan::Recursion { .. })
         || operator.exprs().into_iter().any(Expr::can_fail)
 }
 
@@ -97,8 +97,12 @@ fn constant(expr: &Expr) -> Result<Value> {
 /// Takes an operator's frames.
 pub type Sink<'s> = &'s mut dyn FnMut(Frame, &mut Context) -> Result<()>;
 
-impl Run<'_> {
-    fn answer(mut self, plan: &Plan) -> Result<Answer> {
+impl<'a> Run<'a> {
+    pub fn of(plan: &Plan, inputs: &'a Inputs, limits: Limits) -> Run<'a> {
+        Run { inputs: Cow::Borrowed(inputs), context: Context::new(plan, limits) }
+    }
+
+    pub fn answer(mut self, plan: &Plan) -> Result<Answer> {
         let columns = plan.columns();
         let table = self.table(plan, &columns.iter().copied().collect())?;
         self.context.claim(table.rows, columns.len())?;
@@ -182,6 +186,7 @@ impl Run<'_> {
                 return self.join(*kind, (left, &right), &on, (needed, &[]), sink);
             }
             Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, (needed, &[]), sink),
+            Plan::Recursion { inputs, recursion } => return self.recursion(inputs, recursion, sink),
             Plan::Union { inputs, columns } => return self.union(inputs, columns, needed, sink),
             Plan::Aggregate { input, keys, aggregates, additive } => {
                 let aggregation = Aggregation::new(keys, aggregates, &mut self.context.fresh);

@@ -42,7 +42,7 @@ fn possible(plan: Plan, fresh: &mut Fresh) -> Plan {
         Plan::Union { inputs, columns } => {
             united(inputs.into_iter().map(|input| (input.columns(), possible(input, fresh))).collect(), &columns)
         }
-        Plan::Scan { .. } | Plan::Values { .. } | Plan::Vary { .. } => Plan::unit(),
+        Plan::Scan { .. } | Plan::Values { .. } | Plan::Vary { .. } | Plan::Recursion { .. } => Plan::unit(),
     }
 }
 

@@ -94,6 +94,7 @@ impl<'a> Gathering<'a> {
                 carried
             }
             Plan::Join { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_), left, .. } => self.gather(left),
+            Plan::Recursion { .. } => Carried::new(),
             Plan::Union { inputs, columns } => self.gather_branches(inputs, columns),
             _ => {
                 let mut carried = Carried::new();

@@ -64,7 +64,7 @@ impl Ranges<'_> {
                 let is_sound = |number: &Expr| matches!(number.literal(), Some(Value::Null | Value::Int(0..)));
                 return (is_sound(offset) && is_sound(count)).then_some(rows);
             }
-            Plan::Series { .. } => return None,
+            Plan::Series { .. } | Plan::Recursion { .. } => return None,
             Plan::Values { rows, .. } => return rows.len().try_into().ok(),
             _ => vec![],
         };

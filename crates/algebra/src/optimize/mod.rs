@@ -15,6 +15,7 @@ mod order;
 mod percentiles;
 mod prefixes;
 mod prune;
+mod recursion;
 mod region;
 mod share;
 
@@ -33,10 +34,14 @@ use crate::{Fresh, JoinKind, Plan, Source, Sources};
 /// Pushes conditions down, turns products into joins, orders the joins with the largest input leftmost, and prunes.
 /// The result has the same columns in the same order. Parameters and `Vary` may be present.
 pub fn optimize(plan: Plan, sources: &Sources) -> Result<Plan> {
+    let careful = plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Terms(_), .. }));
+    optimized(plan, sources, careful)
+}
+
+fn optimized(plan: Plan, sources: &Sources, careful: bool) -> Result<Plan> {
     let plan = plan.as_first_tried();
     let columns = plan.columns();
     let mut fresh = Fresh::after([&plan]);
-    let careful = plan.contains(&|plan| matches!(plan, Plan::Scan { source: Source::Terms(_), .. }));
     let plan = prune(plan).rewrite(&mut |plan| percentiles::counted_first(simplify(plan)?, sources, &mut fresh))?;
     plan.check()?;
     let fresh = RefCell::new(fresh);
@@ -106,6 +111,7 @@ impl Optimizer<'_> {
                 };
                 Plan::Union { inputs: inputs.into_iter().map(branch).collect::<Result<_>>()?, columns }
             }
+            Plan::Recursion { inputs, recursion } => self.recursion(inputs, *recursion, conditions)?,
             Plan::Sort { input, keys } => Plan::Sort { input: Box::new(self.filtered(*input, conditions)?), keys },
             _ => plan.map_inputs(|input| self.filtered(input, vec![]))?.filter(conditions),
         })

@@ -59,6 +59,7 @@ fn narrow(mut plan: Plan, mut wanted: Columns) -> Plan {
                 window.tie_breakers.clear();
             }
         }
+        Plan::Recursion { .. } => wanted.clear(),
         Plan::Aggregate { keys, aggregates, .. } => {
             aggregates.retain(|(column, _)| !unwanted(column));
             if keys.is_empty() && aggregates.is_empty() {

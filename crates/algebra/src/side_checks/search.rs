@@ -408,6 +408,11 @@ impl<'w> Search<'w> {
                 let shown = aggregates.iter().filter(|(_, it)| it.fold == Fold::Min && it.ty.has_synonyms());
                 demand.replace(&shown.map(|(column, it)| (*column, it.argument.clone())).collect());
             }
+            Plan::Recursion { inputs, recursion } => {
+                // The step is not sure to run.
+                self.read.extend(&recursion.rows[0]);
+                return self.block(&inputs[0], demand);
+            }
             Plan::Limit { count: Expr::Literal(Value::Null, _), .. } => {}
             Plan::Limit { input, count, .. } => {
                 let is_zero = Expr::call(Function::Same, vec![count.clone(), Expr::integer(0)])?;

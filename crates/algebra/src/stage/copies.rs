@@ -46,6 +46,13 @@ fn unsteady_columns(plan: &Plan) -> Option<Columns> {
         }
         _ if plan.reads().iter().any(|column| columns.contains_key(column)) => return None,
         Plan::Aggregate { aggregates, .. } if aggregates.iter().any(|(_, it)| it.depends_on_order()) => return None,
+        Plan::Recursion { recursion, .. } => {
+            (is_steady(&recursion.step) && !recursion.step.contains(&|node| matches!(node, Plan::Limit { .. })))
+                .then_some(())?;
+            // Which of two equal rows goes on shows in all that is made of it.
+            (!recursion.is_distinct || !recursion.columns.iter().any(|column| column.ty.has_synonyms()))
+                .then_some(())?;
+        }
         Plan::Window { input, window } => {
             // Peers are put in order by value, so rows that differ only in spelling may change places.
             let parts_peers = window.calls.iter().any(|(_, call)| call.depends_on_order_of_peers());

@@ -12,6 +12,7 @@ mod failing_keys;
 mod home;
 mod join;
 mod part;
+mod recursion;
 mod window;
 
 use exact::{Column, Columns, Expr, Result, Type, Value};
@@ -259,6 +260,7 @@ impl Planner<'_> {
                 let input = self.part(input, &plan.reads(), None)?;
                 self.aggregate(input, plan, few_groups)?
             }
+            Plan::Recursion { inputs, recursion } => self.recursion(inputs, recursion)?,
             Plan::Window { input, window } => self.window(input, window, &with_reads())?,
             Plan::Series { input, column, series } => {
                 self.part(input, &with_reads(), None)?.map(|input| input.series(*column, series.clone()))
@@ -365,7 +367,7 @@ impl Planner<'_> {
         let once_only = |plan: &Plan| match plan {
             Plan::Aggregate { additive, .. } => *additive || reads_a_stage(plan) || depends_on_order(plan),
             Plan::Window { .. } => reads_a_stage(plan),
-            _ => matches!(plan, Plan::Limit { .. }),
+            _ => matches!(plan, Plan::Limit { .. } | Plan::Recursion { .. }),
         };
         if part.is_replicated() && !part.plan.contains(&once_only) {
             part

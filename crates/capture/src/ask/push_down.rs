@@ -65,6 +65,7 @@ fn filtered(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
             vec![taking(&input.columns())]
         }
         Plan::Aggregate { keys, .. } if !keys.is_empty() => vec![taking(keys)],
+        Plan::Recursion { recursion, .. } => vec![recursion.on_seed(&mut conditions)],
         Plan::Window { window, .. } => vec![taking(&window.partition)],
         Plan::Join { kind, left, right, on } if *kind != JoinKind::Full => {
             let ours = taking(&left.columns());

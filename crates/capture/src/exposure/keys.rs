@@ -45,6 +45,11 @@ impl<'a> Search<'a> {
                 let pairs = inputs.iter().flat_map(|input| columns.iter().zip(input.columns()));
                 pairs.for_each(|(column, theirs)| self.derive(*column, [theirs]));
             }
+            // Its step may pair any of what it reads.
+            Plan::Recursion { recursion, .. } => {
+                recursion.columns.iter().for_each(|column| self.derive(*column, operator.reads()));
+                self.group_by(&recursion.columns);
+            }
             Plan::Aggregate { keys, aggregates, .. } => {
                 self.group_by(keys);
                 aggregates.iter().for_each(|(column, aggregate)| self.derive(*column, aggregate.argument.columns()));

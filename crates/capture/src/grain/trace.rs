@@ -144,6 +144,13 @@ impl Trace {
                 Rows::from(&[&inputs[0]], inputs[0].identity.clone())
             }
             Plan::Filter { .. } | Plan::Limit { .. } => Rows::from(&[&inputs[0]], inputs[0].identity.clone()),
+            Plan::Recursion { recursion, .. } => {
+                // A balance that is carried on counts again in each round.
+                let (amounts, keys) = recursion.columns.iter().partition(|column| column.ty.is_numeric());
+                self.set_origins(amounts, Origin::Figure(NoTotal::Relative));
+                self.set_origins(keys, Origin::Key);
+                Rows::default()
+            }
             Plan::Series { column, .. } => {
                 self.origins.insert(*column, Origin::Key);
                 self.repeat(plan.inputs()[0]);

@@ -56,6 +56,17 @@ impl Numbering {
         self.distinct.number(&packed)
     }
 
+    /// Numbers the rows, and tells which of them are the first of their kind.
+    pub fn first_seen(&mut self, keys: &[Vector], rows: usize) -> Vec<u32> {
+        let known = self.len();
+        let numbers = self.number(keys, rows);
+        let mut is_new = vec![true; self.len() - known];
+        let is_first = |(_, number): &(u32, u32)| {
+            (*number as usize).checked_sub(known).is_some_and(|at| std::mem::take(&mut is_new[at]))
+        };
+        (0..).zip(numbers).filter(is_first).map(|(row, _)| row).collect()
+    }
+
     /// The rows that have these numbers.
     pub fn keys(&self, numbers: Range<usize>) -> Vec<Vector> {
         decode(&self.columns, 0, &self.packing, &self.distinct.packed, numbers)

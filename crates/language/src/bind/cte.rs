@@ -12,6 +12,7 @@ use sqlparser::ast;
 use super::Binder;
 use super::order::Consumer;
 use super::query::{BoundQuery, rename};
+use super::recursive::{Itself, LastRound, in_order_of_use};
 use crate::build::PlanBuilder;
 use crate::build::repeatable::unsteady_columns;
 use crate::syntax::start;
@@ -24,6 +25,9 @@ struct Cte {
     name: String,
     position: u32,
     rows: BoundQuery,
+    /// Present while it is being bound, under `WITH RECURSIVE`. It has no rows until then.
+    itself: Option<Itself>,
+    reads_itself: bool,
     /// What it says about `MATERIALIZED`, if anything.
     materialized: Option<bool>,
     uses: Vec<Use>,
@@ -43,6 +47,31 @@ impl Ctes {
         self.0.len()
     }
 
+    /// Brings into sight the name of a query that has yet to be bound.
+    pub(super) fn define(&mut self, name: &str, itself: Itself) {
+        let rows = BoundQuery { plan: algebra::Plan::unit(), outputs: vec![] };
+        self.0.push(Cte {
+            name: name.to_owned(),
+            position: 0,
+            rows,
+            itself: Some(itself),
+            reads_itself: false,
+            materialized: None,
+            uses: vec![],
+        });
+    }
+
+    pub(super) fn redefine(&mut self, place: usize, itself: Itself) {
+        self.0[place].itself = Some(itself);
+    }
+
+    /// Those whose recursive terms are being bound, with their names.
+    pub(super) fn last_rounds(&self) -> impl Iterator<Item = (&str, &LastRound)> {
+        self.0.iter().filter_map(|cte| {
+            if let Some(Itself::LastRound(last)) = &cte.itself { Some((&*cte.name, last)) } else { None }
+        })
+    }
+
     /// Puts all but the first `len` out of sight. Only now is it known which of them PostgreSQL would materialise, and
     /// so would not pull up.
     pub(super) fn truncate(&mut self, len: usize, builder: &mut PlanBuilder) {
@@ -59,7 +88,11 @@ impl Ctes {
 impl Binder<'_> {
     /// A copy of the query of this name, if there is one.
     pub(super) fn cte(&mut self, name: &str) -> Result<Option<BoundQuery>> {
-        let Some(cte) = self.ctes.0.iter_mut().rfind(|known| known.name == name) else { return Ok(None) };
+        let Some(place) = self.ctes.0.iter().rposition(|known| known.name == name) else { return Ok(None) };
+        let cte = &mut self.ctes.0[place];
+        if let Some(itself) = cte.itself.clone() {
+            return self.read_itself(name, place, itself).map(Some);
+        }
         self.switches.note_with_query(cte.position);
         let mut copy = self.builder.copy_plan(&cte.rows.plan)?;
         let (outputs, unsteady) = (copy.columns(), unsteady_columns(&copy));
@@ -70,7 +103,9 @@ impl Binder<'_> {
         }
         let mark = self.builder.compute(&mut copy, true.into());
         self.builder.marks.insert(mark, mark);
-        self.builder.note_whole(&copy, mark, outputs.clone());
+        if !cte.reads_itself {
+            self.builder.note_whole(&copy, mark, outputs.clone());
+        }
         let copy = copy.keep(outputs.clone());
         cte.uses.push(Use { outputs, mark, unsteady });
         Ok(Some(BoundQuery::named(copy, cte.rows.outputs.iter().map(|output| output.name.clone()))))
@@ -78,11 +113,14 @@ impl Binder<'_> {
 
     /// Brings the queries of a `WITH` into sight. It is that of `query`.
     pub(super) fn with(&mut self, with: &ast::With, query: &ast::Query) -> Result<()> {
-        if with.recursive {
-            return Err(Error::unsupported("WITH RECURSIVE").at(start(with.with_token.0.span)));
+        for cte in with.cte_tables.iter().filter(|_| with.recursive) {
+            self.ctes.define(
+                &cte.alias.name.value,
+                Itself::Refused(Error::unsupported("mutual recursion between WITH items")),
+            );
         }
         let first = self.ctes.0.len();
-        for cte in &with.cte_tables {
+        for cte in in_order_of_use(with) {
             let name = &cte.alias.name;
             if self.ctes.0[first..].iter().any(|known| known.name == name.value) {
                 let message = format!("WITH query name \"{}\" specified more than once", name.value);
@@ -90,7 +128,10 @@ impl Binder<'_> {
             }
             self.count_relation()?;
             let position = start(name.span);
-            let mut rows = self.in_with_query(position, |binder| binder.rows(&cte.query, Consumer::Query))?;
+            let (mut rows, reads_itself) = self.in_with_query(position, |binder| match with.recursive {
+                true => binder.recursive_query(cte),
+                false => Ok((binder.rows(&cte.query, Consumer::Query)?, false)),
+            })?;
             rename(rows.outputs.iter_mut().map(|output| &mut output.name), &cte.alias)?;
             let materialized = cte.materialized.map(|said| said == ast::CteAsMaterialized::Materialized);
             let columns = rows.plan.columns();
@@ -99,7 +140,15 @@ impl Binder<'_> {
             {
                 self.builder.forget_recipes(&columns);
             }
-            self.ctes.0.push(Cte { name: name.value.clone(), position, rows, materialized, uses: Vec::new() });
+            self.ctes.0.push(Cte {
+                name: name.value.clone(),
+                position,
+                rows,
+                itself: None,
+                reads_itself,
+                materialized,
+                uses: Vec::new(),
+            });
         }
         Ok(())
     }

@@ -192,7 +192,7 @@ impl Binder<'_> {
 
     /// The rows of the query that a `WITH` gives this name, if there is one. It has no schema.
     fn copy_of_cte(&mut self, name: &Name, is_bare: bool) -> Result<Option<(Plan, Columns)>> {
-        let copy = if is_bare { self.cte(&name.text)? } else { None };
+        let copy = if is_bare { self.cte(&name.text).map_err(|error| error.at(name.position))? } else { None };
         Ok(copy.map(|rows| (rows.columns(), rows.plan)).map(|(columns, plan)| (plan, columns)))
     }
 
@@ -282,6 +282,12 @@ impl Binder<'_> {
             return Err(Error::new(Code::new(b"42P10"), message));
         } else if kept == Preserved::Right {
             std::mem::swap(&mut left, &mut right);
+        }
+        for padded in [(kept != Preserved::Neither).then_some(&right), (kept == Preserved::Both).then_some(&left)]
+            .into_iter()
+            .flatten()
+        {
+            self.check_is_not_recursive(padded, "within an outer join")?;
         }
         if let Some(folded) = &mut self.folded_cases {
             [&right].into_iter().chain((kept == Preserved::Both).then_some(&left)).for_each(|side| folded.pad(side));

@@ -43,6 +43,7 @@ pub(crate) mod peers;
 mod planned;
 mod qualify;
 mod query;
+mod recursive;
 mod rehearsal;
 mod relax;
 mod scope;
@@ -154,6 +155,8 @@ pub struct Binder<'a> {
     failing_aggregates: usize,
     /// The columns of the aggregates of the `SELECT` that was bound last.
     last_aggregates: Vec<exact::Column>,
+    /// How many subqueries in expressions lie around what is being bound.
+    subquery_depth: usize,
     /// The output columns of the subqueries in `FROM`.
     subquery_outputs: Columns,
     /// Whether a [stable] value has been bound, and whether each is to be held.
@@ -194,6 +197,7 @@ impl<'a> Binder<'a> {
             failing_constant: None,
             failing_aggregates: 0,
             last_aggregates: Vec::new(),
+            subquery_depth: 0,
             subquery_outputs: Columns::new(),
             has_stable_values: Cell::new(false),
             holds_stable_values: false,

@@ -93,7 +93,7 @@ impl Binder<'_> {
         Ok(rows)
     }
 
-    fn set_operation(
+    pub(super) fn set_operation(
         &mut self,
         left: BoundQuery,
         op: SetOperator,
@@ -110,6 +110,13 @@ impl Binder<'_> {
             SetOperator::Intersect => SetOperation::Intersect,
             SetOperator::Except | SetOperator::Minus => SetOperation::Except,
         };
+        if operation != SetOperation::Union {
+            let sides = [&left]
+                .into_iter()
+                .filter(|_| all)
+                .chain([&right].into_iter().filter(|_| all || operation == SetOperation::Except));
+            sides.into_iter().try_for_each(|side| self.check_is_not_recursive(&side.plan, &format!("within {op}")))?;
+        }
         let names: Vec<_> = left.outputs.iter().map(|output| output.name.clone()).collect();
         let declared = |outputs: (&Output, &Output)| {
             Declared::common(<[_; 2]>::from(outputs).map(|output| self.declared(output.column)))

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use algebra::{JoinKind, Plan};
-use exact::{Code, Error, Expr, Function, Result, Type};
+use exact::{Code, Column, Columns, Error, Expr, Function, Result, Type};
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
@@ -34,6 +34,9 @@ struct Relaxing {
     pins: Vec<(Name, bool)>,
     /// Whether a pinned conjunct is being bound. To relax anything in its subqueries would relax it.
     is_in_pinned: bool,
+    /// Present while a recursive term is being bound, with the columns of the last round. To relax its joins, or a conjunct on those, would
+    /// leave it no end.
+    last_round: Option<Columns>,
     /// The positions of the `WITH` queries that pinned conjuncts are known to read.
     pinned_queries: BTreeSet<u32>,
     found: Vec<(Operator, OperatorLabel)>,
@@ -98,6 +101,15 @@ impl Binder<'_> {
         self.pinned_if(|relaxing| relaxing.pinned_queries.contains(&at), bind)
     }
 
+    /// Binds a recursive term.
+    pub(super) fn in_step<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let around = self.switches.0.as_mut().map(|relaxing| relaxing.last_round.clone());
+        self.switches.note_last_round(&[]);
+        let bound = bind(self);
+        self.switches.0.iter_mut().zip(around).for_each(|(relaxing, around)| relaxing.last_round = around);
+        bound
+    }
+
     fn pinned_if<T>(&mut self, test: impl FnOnce(&Relaxing) -> bool, bind: impl FnOnce(&mut Self) -> T) -> T {
         let is_pinned = self.switches.0.as_ref().is_some_and(|relaxing| !relaxing.is_in_pinned && test(relaxing));
         self.switches.0.iter_mut().for_each(|relaxing| relaxing.is_in_pinned |= is_pinned);
@@ -121,6 +133,7 @@ impl Binder<'_> {
             first_switch,
             pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
             is_in_pinned: false,
+            last_round: None,
             pinned_queries: BTreeSet::new(),
             found: Vec::new(),
             branches: Vec::new(),
@@ -180,6 +193,10 @@ impl Switches {
         if let Some(relaxing) = self.0.as_mut().filter(|relaxing| relaxing.is_in_pinned) {
             relaxing.pinned_queries.insert(at);
         }
+    }
+
+    pub(super) fn note_last_round(&mut self, columns: &[Column]) {
+        self.0.iter_mut().for_each(|relaxing| relaxing.last_round.get_or_insert_default().extend(columns));
     }
 
     /// Notes the number of columns at an `ORDER BY` or a limit whose ties can show.
@@ -266,7 +283,11 @@ impl Switches {
     /// The switch of a new operator. None if nothing is being relaxed, or if it is pinned.
     fn switch(&mut self, kind: OperatorKind, at: Option<u32>, label: impl FnOnce() -> OperatorLabel) -> Option<Expr> {
         let relaxing = self.0.as_mut()?;
-        let (label, mut pinned) = (label(), relaxing.is_in_pinned);
+        let (label, mut pinned) = (
+            label(),
+            relaxing.is_in_pinned
+                || (relaxing.last_round.is_some() && matches!(kind, OperatorKind::Join | OperatorKind::Limit)),
+        );
         let spellings = label.spellings();
         for (_, used) in relaxing.pins.iter_mut().filter(|(pin, _)| spellings.contains(&pin.text)) {
             (*used, pinned) = (true, true);
@@ -288,8 +309,10 @@ impl Switches {
     /// The conjuncts, each of which holds whenever it is dropped.
     pub(super) fn droppable(&mut self, conjuncts: Vec<Conjunct>, kind: OperatorKind) -> Vec<Expr> {
         let conditions = conjuncts.into_iter().map(|Conjunct { written, bound }| {
-            let Some(switch) = self.switch(kind, position(written), || OperatorLabel::Conjuncts(vec![written.clone()]))
-            else {
+            let last_round = self.0.as_ref().and_then(|relaxing| relaxing.last_round.as_ref());
+            let at =
+                position(written).filter(|_| last_round.is_none_or(|columns| columns.is_disjoint(&bound.columns())));
+            let Some(switch) = self.switch(kind, at, || OperatorLabel::Conjuncts(vec![written.clone()])) else {
                 return bound;
             };
             self.newest_operator().subject = subject(written, &bound).map(ToString::to_string);

@@ -134,6 +134,9 @@ impl Binder<'_> {
         let (mut values, labels): (Vec<_>, Vec<_>) =
             targets.into_iter().map(|target| (target.value, (target.name, target.untyped))).unzip();
         let is_grouped = !group_by.is_empty() || select.having.is_some() || !aggregates.is_empty();
+        if !aggregates.is_empty() {
+            self.check_aggregates_over(&scope).map_err(here)?;
+        }
         let folds = Vec::from_iter(aggregates.folds.iter().map(|(column, _)| *column));
         let is_plain = !is_grouped && windows.is_empty() && series.is_none();
         let is_pulled_up =

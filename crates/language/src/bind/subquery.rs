@@ -75,7 +75,13 @@ impl Binder<'_> {
         match self.scopes.current().clause {
             Clause::Question => Err(Error::unsupported("a subquery in this condition")),
             Clause::Plain(place) => Err(Error::unsupported(format_args!("a subquery in {place}"))),
-            _ => self.count_relation().and_then(|()| self.without_marks(|binder| binder.rows(query, Consumer::Query))),
+            _ => {
+                self.count_relation()?;
+                self.subquery_depth += 1;
+                let rows = self.without_marks(|binder| binder.rows(query, Consumer::Query));
+                self.subquery_depth -= 1;
+                rows
+            }
         }
     }
 

@@ -44,7 +44,7 @@ impl PlanBuilder {
 fn ordering_input(plan: &Plan) -> Option<&Plan> {
     match plan {
         Plan::Aggregate { .. } | Plan::Join { kind: JoinKind::Full, .. } => None,
-        Plan::Sort { .. } | Plan::Union { .. } => None,
+        Plan::Sort { .. } | Plan::Union { .. } | Plan::Recursion { .. } => None,
         Plan::Window { window, .. } if !window.sort_keys().is_empty() => None,
         Plan::Series { input, .. } if *source_of_order(input) == Plan::unit() => None,
         _ => plan.inputs().first().copied(),

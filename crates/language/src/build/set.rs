@@ -1,10 +1,11 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`. The last two count how often each row is on either side.
 
-use algebra::Plan;
+use algebra::{Plan, Source};
 use exact::{Aggregate, Expr, Fold, Function, Result, Series, Type};
 
 use super::PlanBuilder;
 use super::expr::{any_value, bigint, boolean_call, canonical, not};
+use super::pull_up::behind_guards;
 
 /// Which rows of two sides make the result.
 #[derive(Clone, Copy, PartialEq)]
@@ -76,6 +77,12 @@ impl PlanBuilder {
             other => vec![other],
         });
         Plan::Union { inputs: flat.collect(), columns }
+    }
+
+    /// See [`Plan::recursion`]. The step is finished here, since no later pass looks into it.
+    pub fn recursion(&mut self, seed: Plan, step: Plan, previous: &Source, is_distinct: bool) -> Result<Plan> {
+        let step = behind_guards(step.without_checks_for_outer_rows(&self.whole), &self.pullable)?;
+        Plan::recursion(seed, step, previous, is_distinct, &mut self.fresh)
     }
 
     fn distinct(&mut self, plan: Plan) -> Plan {

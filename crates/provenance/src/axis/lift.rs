@@ -55,7 +55,10 @@ impl<'a> Lifter<'a> {
         let needs_values = varies(&plan) || matches!(plan, Plan::Sort { .. });
         let mut point = match &mut plan {
             Plan::Union { inputs, columns } => return self.union(std::mem::take(inputs), columns),
-            Plan::Join { kind: JoinKind::Full, .. } | Plan::Limit { .. } | Plan::Values { .. } => return None,
+            Plan::Join { kind: JoinKind::Full, .. }
+            | Plan::Limit { .. }
+            | Plan::Values { .. }
+            | Plan::Recursion { .. } => return None,
             // A frame's offsets are the same for all rows.
             Plan::Window { .. } if needs_values => return None,
             Plan::Join { kind, left, right, on }

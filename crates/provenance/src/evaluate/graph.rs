@@ -116,9 +116,11 @@ impl Evaluator<'_> {
             Plan::Union { .. } => self.union(&operator, inputs, input_columns)?,
             Plan::Join { .. } => Box::pin(self.join(&operator, inputs, input_columns, &read)).await?,
             _ if reads_the_same => Box::pin(self.keyed(&operator, inputs.remove(0), gives_the_same)).await?,
-            Plan::Aggregate { .. } | Plan::Window { .. } | Plan::Sort { .. } | Plan::Limit { .. } => {
-                self.recomputed(&operator, inputs)?
-            }
+            Plan::Aggregate { .. }
+            | Plan::Window { .. }
+            | Plan::Sort { .. }
+            | Plan::Limit { .. }
+            | Plan::Recursion { .. } => self.recomputed(&operator, inputs)?,
             _ => self.row_by_row(&operator, inputs.remove(0))?,
         };
         match kept_columns {
@@ -227,7 +229,7 @@ impl Evaluator<'_> {
                     }
                 }
             }
-            Plan::Limit { .. } if !altered.is_empty() => return None,
+            Plan::Limit { .. } | Plan::Recursion { .. } if !altered.is_empty() => return None,
             _ if computes_otherwise => return None,
             _ => {}
         }

@@ -46,6 +46,7 @@ pub(crate) fn restricted(mut plan: Plan, mut conditions: Vec<Expr>) -> Plan {
             inputs.iter().map(of_input).collect()
         }
         Plan::Keep { .. } | Plan::Sort { .. } => vec![std::mem::take(&mut conditions)],
+        Plan::Recursion { recursion, .. } => vec![recursion.on_seed(&mut conditions)],
         Plan::Series { input, .. } => vec![taking(&input.columns())],
         Plan::Aggregate { keys, .. } if !keys.is_empty() => vec![taking(keys)],
         Plan::Window { window, .. } => vec![taking(&window.partition)],

@@ -108,6 +108,7 @@ impl Refresh<'_> {
             }
             Plan::Aggregate { keys, .. } => self.regrouped(operator, keys, inputs.remove(0)).await,
             Plan::Window { window, .. } => self.regrouped(operator, &window.partition, inputs.remove(0)).await,
+            Plan::Recursion { .. } => declined("the changes reach a recursive query"),
             _ => declined("the changes reach a FULL JOIN or a LIMIT"),
         }
     }

@@ -70,7 +70,9 @@ impl Dependencies {
             Plan::Union { inputs, columns } if inputs[1..].iter().all(|input| splitter.is_never_inserted(input)) => {
                 return Dependencies::of(&renamed(inputs[0].clone(), columns), splitter, fresh);
             }
-            Plan::Scan { .. } | Plan::Values { .. } | Plan::Union { .. } => Dependencies::default(),
+            Plan::Scan { .. } | Plan::Values { .. } | Plan::Union { .. } | Plan::Recursion { .. } => {
+                Dependencies::default()
+            }
             _ => Dependencies::of(plan.inputs()[0], splitter, fresh),
         };
         let unknown = Columns::from([fresh.column(Type::Bool)]);
@@ -83,7 +85,11 @@ impl Dependencies {
                 rows.identity = unknown;
             }
             Plan::Aggregate { keys, additive: false, .. } => rows.identity = keys.iter().copied().collect(),
-            Plan::Aggregate { .. } | Plan::Values { .. } | Plan::Union { .. } | Plan::Series { .. } => {
+            Plan::Aggregate { .. }
+            | Plan::Values { .. }
+            | Plan::Union { .. }
+            | Plan::Series { .. }
+            | Plan::Recursion { .. } => {
                 rows.identity = unknown;
             }
             Plan::Extend { value, .. } => {

@@ -224,7 +224,9 @@ fn places_seen(plan: &Plan) -> Columns {
         }
         match operator {
             Plan::Aggregate { keys, .. } => seen.extend(keys),
-            Plan::Window { .. } | Plan::Vary { .. } | Plan::Sort { .. } => seen.extend(operator.reads()),
+            Plan::Window { .. } | Plan::Vary { .. } | Plan::Sort { .. } | Plan::Recursion { .. } => {
+                seen.extend(operator.reads())
+            }
             Plan::Union { inputs, columns } => {
                 let pairs = inputs.iter().flat_map(|input| columns.iter().zip(input.columns()));
                 let own = Vec::from_iter(pairs.filter(|(column, _)| seen.contains(column)).map(|(_, own)| own));

@@ -81,6 +81,7 @@ pub fn interpret(plan: &Plan, tables: &Tables) -> Result<Rows> {
             rows.extend(inputs.remove(0).into_iter().skip(offset).take(count));
         }
         Plan::Vary { .. } => unreachable!("it is filled in first"),
+        Plan::Recursion { .. } => unreachable!("none is drawn"),
     }
     Ok(rows)
 }

@@ -68,6 +68,7 @@ pub fn run(plan: &Plan, tables: &Tables) -> Result<Rows> {
         }
         Plan::Series { .. } => unreachable!("the random plans have none"),
         Plan::Vary { .. } => unreachable!("scenarios are filled in first"),
+        Plan::Recursion { .. } => unreachable!("none is drawn"),
     })
 }
 

@@ -145,7 +145,9 @@ impl<'a> Trace<'a> {
                 }
                 wanted.among(rows, None, &mut self.fresh)
             }
-            Plan::Values { .. } | Plan::Vary { .. } => wanted.among(self.unmarked(plan), None, &mut self.fresh),
+            Plan::Values { .. } | Plan::Vary { .. } | Plan::Recursion { .. } => {
+                wanted.among(self.unmarked(plan), None, &mut self.fresh)
+            }
             Plan::Sort { input, .. } => self.rows(input, wanted)?,
             Plan::Keep { input, columns } => self.rows(input, wanted)?.keep(columns.clone()),
             Plan::Extend { input, column, value } => {

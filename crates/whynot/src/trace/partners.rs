@@ -89,7 +89,10 @@ impl Trace<'_> {
                 *plan = kept.join(JoinKind::Left, other, links).keep(columns);
                 return true;
             }
-            Plan::Join { kind: JoinKind::Full, .. } | Plan::Window { .. } | Plan::Limit { .. } => return false,
+            Plan::Join { kind: JoinKind::Full, .. }
+            | Plan::Window { .. }
+            | Plan::Limit { .. }
+            | Plan::Recursion { .. } => return false,
             Plan::Join { left, .. } => return self.relax(left, keys),
             Plan::Aggregate { aggregates, .. } if !aggregates.is_empty() => return false,
             _ => {}
@@ -103,7 +106,7 @@ impl Trace<'_> {
 fn thin_joined_sides(plan: &mut Plan, mut needed: Columns) {
     let is_join = match plan {
         Plan::Aggregate { aggregates, .. } if !aggregates.is_empty() => return,
-        Plan::Window { .. } | Plan::Limit { .. } => return,
+        Plan::Window { .. } | Plan::Limit { .. } | Plan::Recursion { .. } => return,
         Plan::Union { inputs, .. } => {
             needed.extend(inputs.iter().flat_map(Plan::columns));
             false

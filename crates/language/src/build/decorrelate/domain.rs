@@ -4,7 +4,7 @@
 //! them at once: the domain is joined in at its leaves, and its columns travel up beside the others, as further keys
 //! of every aggregate and join. The result is then joined to the outer rows on those columns.
 
-use algebra::{JoinKind, Plan, Window};
+use algebra::{JoinKind, Plan, Recursion, Source, Window};
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, WindowCall, WindowFunction};
 use itertools::Itertools;
 
@@ -132,6 +132,7 @@ impl Decorrelator<'_> {
                 }
                 return self.push(domain, Plan::Union { inputs, columns: columns.clone() });
             }
+            Plan::Recursion { inputs, recursion } => return self.push_recursion(domain, inputs, recursion),
             Plan::Limit { input, offset, count } => return self.push_limit(domain, input.take(), offset, count),
             Plan::Scan { .. } | Plan::Vary { .. } => unreachable!("a scan reads no outer row, and nothing varies yet"),
         };
@@ -151,6 +152,35 @@ impl Decorrelator<'_> {
         let copies = defined_in(&domain.values).into_iter().zip(defined_in(&values)).collect();
         self.builder.domains.extend(keys.first().map(|key| (*key, copies)));
         Ok((values, keys))
+    }
+
+    /// The domain's columns are carried from round to round, and the step matches them as it would the outer row's.
+    fn push_recursion(
+        &mut self,
+        domain: &CorrelationDomain,
+        inputs: &[Plan],
+        recursion: &Recursion,
+    ) -> Result<(Plan, Vec<Column>)> {
+        let previous = Source::Round(u32::MAX - self.builder.column(Type::Bool).id);
+        let step =
+            recursion.opened(inputs, &previous, &mut self.builder.fresh).rewrite(&mut |mut node| match &mut node {
+                Plan::Scan { source, columns } if *source == previous => {
+                    let keys = Vec::from_iter(domain.outer.iter().map(|outer| self.builder.column(outer.ty)));
+                    let own = Vec::from_iter(columns.iter().map(|(_, column)| *column));
+                    columns.extend((recursion.columns.len()..).zip(keys.iter().copied()));
+                    Ok(node.filter(domain.matches(&keys)?).keep(own))
+                }
+                _ => Ok(node),
+            })?;
+        let mut with_keys = |rows: Plan| {
+            let own = rows.columns();
+            self.push(domain, rows).map(|(rows, keys)| rows.keep([own, keys].concat()))
+        };
+        let (seed, step) = (with_keys(recursion.seed(inputs))?, with_keys(step)?);
+        let mut rounds = self.builder.recursion(seed, step, &previous, recursion.is_distinct)?;
+        let columns = rounds.columns();
+        rounds.rename(&columns.iter().copied().zip(recursion.columns.iter().copied()).collect());
+        Ok((rounds, columns[recursion.columns.len()..].to_vec()))
     }
 
     /// An aggregate without keys has a row even for a value that has none.
