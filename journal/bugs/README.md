@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1149 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1151 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -1005,6 +1005,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1149 are mended
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
 | [An analyst's capture was refused just after she had dropped or replaced others](capture_is_refused_just_after_a_drop.md) | Where an open transaction keeps them, the refusal comes after the work and those 8 s. |
 | [After the upgrade from 0.4, a capture over pandas' periods fails with an error that names no remedy](capture_of_pandas_periods_is_not_rerun_after_the_upgrade.md) |  |
+| [A statement that ran alone was told that others held its memory](capture_of_wide_rows_blames_other_statements.md) | None. That capture still needs larger nodes, or a narrower class. |
 | [Under `ALLOW (ALL)`, a capture still fails on a row that a `WITH` query leaves out](capture_that_allows_all_still_lacks_its_fence.md) | Making such a capture afresh runs its query once more. Any other is bound once more. |
 | [A capture with a long answer could not be read](capture_with_a_long_answer_cannot_be_read.md) | Such a statement is begun two or three times, as is one that cannot fit at all. |
 | [A capture can fail on a row that a `WITH` query has left out, if another such query uses it](captured_query_used_twice_lacks_a_fence.md) | Such a capture is tried twice, and each refresh starts afresh. `sources()` and `trace()` bind it without the fence, and can still fail. So can a scenario that brings the first such row. `MATERIALIZED` ends all that. |
@@ -1223,6 +1224,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1149 are mended
 | [`WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present](why_not_refuses_a_query_with_age.md) |  |
 | [WHY NOT under a scenario that is not declared got WI001, though the same WHAT IF was rerun](why_not_refuses_undeclared_scenarios.md) | Each set of operators that such a search tries is a rerun. |
 | [A table of 1,200 columns with long names can never be purged, so its deleted rows cannot be erased](wide_table_can_never_be_purged.md) |  |
+| [A window over many small partitions could not spill](window_over_many_partitions_cannot_spill.md) | One partition still has to fit. On a node of 256 MiB, a plain `ORDER BY` of those 120 MB into a new table can still get `53200`. |
 | [The workbench compared nothing if a key with a fraction and an `integer` each tell the rows apart](workbench_compares_nothing_beside_an_integer.md) |  |
 | [The workbench cannot upload a file with 400 long headings](workbench_refuses_a_file_of_many_long_headings.md) |  |
 | [The workbench refused a Parquet file with a NaN in pandas' notes](workbench_refuses_parquet_with_a_nan_in_its_notes.md) |  |
