@@ -22,6 +22,8 @@ LEFT JOIN plans p ON p.plan_id = cu.plan_id"""
 BILLS = Capture("bills", BILLS_QUERY, ["UPDATE customers SET plan_id", "UPDATE plans SET rate"], [], [])
 #: The captures that follow the tables by themselves. Each has a column `month`.
 FOLLOWING = ["revenue", "revenue_fine", "invoices", "itemised", "bills"]
+#: Each has a share of its own under overload.
+USERS = ["people", "quotes", "programs"]
 
 
 @dataclass(frozen=True)
@@ -79,7 +81,7 @@ class Business:
 
     def setup(self) -> list[tuple[str, str]]:
         """The statements that fill an empty cluster, each with a label."""
-        steps = []
+        steps = [(f"user {user}", f"CREATE ROLE {user} IN ROLE pg_read_all_data") for user in USERS]
         for table in self._tables:
             name, key = table["name"], table.get("distributed_by")
             distribution = f"BY ({key})" if key else "REPLICATED"

@@ -58,8 +58,8 @@ class Nodes:
 
 
 class Client:
-    def __init__(self, nodes: Nodes) -> None:
-        self._nodes, self.address = nodes, nodes.pick()
+    def __init__(self, nodes: Nodes, role: str | None = None) -> None:
+        self._nodes, self._role, self.address = nodes, role, nodes.pick()
         self._connection: Connection | None = None
         #: How often the latest work had to be begun again.
         self.failovers = 0
@@ -95,7 +95,10 @@ class Client:
     async def _attempt(self, work: Callable[[Connection], Coroutine[Any, Any, T]]) -> T:
         if not self._connection:
             url = f"postgresql://whatif@{self.address}/whatif"
-            self._connection = await psycopg.AsyncConnection.connect(url, autocommit=True, prepare_threshold=None)
+            connection = await psycopg.AsyncConnection.connect(url, autocommit=True, prepare_threshold=None)
+            if self._role:
+                await connection.execute(f"SET ROLE {self._role}")
+            self._connection = connection
         return await work(self._connection)
 
     def _hang_up(self) -> None:

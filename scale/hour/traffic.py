@@ -47,13 +47,13 @@ def at_random(rng: Random, a_second: float, seconds: float) -> list[float]:
 
 
 async def send(nodes: Nodes, draw: Draw, rng: Random, dues: list[float], connections: int, out: Path) -> None:
-    """Writes `out` with the suffixes .csv for the waits, .errors, and .answers for the judge."""
-    idle = deque(Client(nodes) for _ in range(connections))
+    """Writes `out` with the suffixes .csv for the waits, .errors, and .answers for the judge. Its name is the user's."""
+    idle = deque(Client(nodes, out.name) for _ in range(connections))
     for first in range(0, connections, SIGN_INS_AT_ONCE):
         await asyncio.gather(*(client.execute("SELECT 1") for client in list(idle)[first:first + SIGN_INS_AT_ONCE]))
 
     async def ask(due: float, request: Request) -> None:
-        client, miss, answer = idle.popleft() if idle else Client(nodes), "", None
+        client, miss, answer = idle.popleft() if idle else Client(nodes, out.name), "", None
         try:
             answer = await asyncio.wait_for(client.execute(request.sql), REQUEST_TIMEOUT_S)
         except TimeoutError:

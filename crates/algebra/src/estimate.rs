@@ -192,6 +192,7 @@ impl Estimate {
             Function::Equal | Function::Same => equal(),
             Function::NotEqual => (1.0 - equal()).max(NULL_SHARE),
             Function::In(members) => (members.len() as f64 * equal()).min(1.0),
+            Function::Among(roster) => roster.found_share(),
             Function::Like | Function::ILike | Function::StartsWith => PATTERN_SHARE,
             _ => match self.narrowed(condition) {
                 Some(((low, high), (from, to))) if low < high => {

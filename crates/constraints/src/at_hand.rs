@@ -29,7 +29,9 @@ impl AtHand {
             let places = BTreeMap::from_iter(input.columns().into_iter().zip(0..));
             AtHand::of(input, sources, kept).map(|known| (known, Places(places)))
         };
+        let unknown = || AtHand { rows: vec![], unread: vec![vec![Bounds::ANY; plan.columns().len()]] };
         Ok(match plan {
+            _ if plan.exprs().into_iter().any(Expr::has_roster) => unknown(),
             Plan::Scan { source, columns }
                 if let Some(rows) = kept.get(&(source.clone(), columns.iter().map(|it| it.0).collect())) =>
             {
@@ -96,7 +98,7 @@ impl AtHand {
                 }
                 all
             }
-            _ => AtHand { rows: vec![], unread: vec![vec![Bounds::ANY; plan.columns().len()]] },
+            _ => unknown(),
         })
     }
 

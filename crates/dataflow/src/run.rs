@@ -165,6 +165,7 @@ impl Dataflow {
             if stages.is_empty() {
                 return Ok((step, report));
             }
+            let step = if runs == Runs::Once { step } else { step.with_foreign_lists().await? };
             let source = Source::Stage(report.traces.len() as u32);
             let (result, trace) = match runs {
                 Runs::Once => {

@@ -59,6 +59,8 @@ pub(crate) struct Step {
     is_parallel: bool,
     /// Present if it is run for only this much of one shard.
     pub portion: Option<Portion>,
+    /// The tables of its rosters, which stay readable while the coordinator holds them.
+    pub versions: Vec<Found>,
 }
 
 /// A source's rows, within an executor's reach.
@@ -92,6 +94,7 @@ impl Step {
             is_short,
             is_parallel: false,
             portion: None,
+            versions: vec![],
         }
     }
 
@@ -311,7 +314,7 @@ impl Step {
 
     /// Opens the inputs and tries the term executor, which waits for a permit unless the caller has one.
     pub async fn start(&self, shards: &[Shard], permit: Option<&Permit>) -> Result<Started> {
-        let opened = self.open_all(shards).await?;
+        let (plan, opened) = (self.plan_for(shards).await?, self.open_all(shards).await?);
         let parts = |(source, opened): (&Source, &Opened)| match opened {
             Opened::Parts(parts) => Some((source.clone(), parts.clone())),
             _ => None,
@@ -319,7 +322,6 @@ impl Step {
         if self.executor == Executor::Terms
             && let Some(inputs) = opened.iter().map(parts).collect::<Option<term_executor::Inputs>>()
         {
-            let plan = self.plan.clone();
             let thresholds = self.dataflow.thresholds;
             let limits =
                 Limits { memory_bytes: thresholds.shrink(self.pool().job_bytes).max(JOB_BYTES_MIN), thresholds };
@@ -346,18 +348,14 @@ impl Step {
                 }
             });
         }
-        Ok(self.start_on_tables(shards, opened))
+        Ok(Started::Tables(self.on_tables(plan, shards, opened)))
     }
 
     /// With the rows of one source from elsewhere.
     pub async fn start_fed(&self, shards: &[Shard], source: &Source, rows: table_executor::Scan) -> Result<Started> {
         let mut opened = self.open_all(shards).await?;
         opened.insert(source.clone(), Opened::Scan(rows));
-        Ok(self.start_on_tables(shards, opened))
-    }
-
-    fn start_on_tables(&self, shards: &[Shard], opened: AllOpened) -> Started {
-        Started::Tables(self.on_tables(self.plan.clone(), shards, opened))
+        Ok(Started::Tables(self.on_tables(self.plan_for(shards).await?, shards, opened)))
     }
 
     fn on_tables(&self, plan: Arc<Plan>, shards: &[Shard], opened: AllOpened) -> table_executor::Batches {
@@ -585,6 +583,7 @@ impl StepRequest {
             is_short,
             is_parallel: false,
             portion,
+            versions: vec![],
         })
     }
 }

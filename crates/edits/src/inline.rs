@@ -4,14 +4,15 @@
 //! ways to be rid of the joins.
 //!
 //! * Where each is on equal keys, its other side is read by itself, and the join becomes a list or a lookup. That costs
-//!   what the other tables do, and never reads the table that is changed, which may have billions of rows.
+//!   what the other tables do, and never reads the table that is changed, which may have billions of rows. A long list
+//!   of keys is only named, if the reader has a [`Roster`] for it.
 //! * Any other plan is run whole, on each distinct combination of the values that it reads from the changed table. Its
 //!   result is then one lookup by those values.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Fresh, JoinKind, Plan, join_keys};
-use exact::{Code, Column, Error, Expr, Result, Type, Value};
+use exact::{Code, Column, Error, Expr, Function, Result, Roster, Type, Value};
 use language::{Change, Edit, Effect, JoinedChange};
 
 use crate::apply::{is_true, not, only_if, substituted};
@@ -24,6 +25,11 @@ const CONSTANT_ROWS_MAX: usize = 4_000_000;
 pub trait Reader: Sync {
     /// All rows of a plan that is not yet optimised.
     fn rows(&self, plan: Plan) -> impl Future<Output = Result<Vec<Vec<Value>>>> + Send;
+
+    /// A name for the values of such a plan's one column, if they are better left where they are. `_tested` is looked for among them.
+    fn roster(&self, _plan: Plan, _tested: &Expr) -> impl Future<Output = Result<Option<Roster>>> + Send {
+        async { Ok(None) }
+    }
 }
 
 /// The plain change that does the same to the table, as long as the other tables stay as they are.
@@ -192,25 +198,39 @@ impl RowFunction {
         let side = join.right.clone().filter(on_right);
         let side =
             keys.iter().zip(&key_columns).fold(side, |side, (key, column)| side.extend(*column, key.right.clone()));
-        let Some(mut rows) =
-            bounded(distinct(side, [&key_columns[..], &given].concat(), &mut self.fresh), reader).await?
-        else {
-            return Ok(false);
-        };
-        rows.retain(|row| keys.iter().zip(row).all(|(key, value)| key.nulls_equal || !value.is_null()));
-        let row_count = rows.len();
-        let table = Constants::new(keys.iter().map(|key| substituted(&key.left, &self.values)).collect(), rows);
-        if table.row_count() < row_count && !(join.is_last_test && open.is_empty()) {
-            return Ok(false);
-        }
-
+        let tested = Vec::from_iter(keys.iter().map(|key| substituted(&key.left, &self.values)));
         let on_left = self.all_over_row(&on_left);
-        for (place, column) in given.iter().enumerate() {
-            let value = table.value(place, column.ty);
-            let value = if on_left.is_empty() { value } else { only_if(Expr::all(on_left.clone()), value) };
-            self.values.insert(*column, value);
-        }
-        let matched = Expr::all(on_left.into_iter().chain([table.has_key()]).chain(self.all_over_row(&open)));
+        let is_plain = |ty: Type| !ty.has_synonyms() && !ty.is_float();
+        let is_list = matches!(&keys[..], [key] if !key.nulls_equal && is_plain(key.left.ty()) && key.left.ty() == key.right.ty())
+            && open.is_empty()
+            && given.iter().all(|column| join.kind == JoinKind::Inner && keys[0].right == (*column).into());
+        let roster = match is_list {
+            true => reader.roster(side.clone().keep(key_columns.clone()), &tested[0]).await?,
+            false => None,
+        };
+        let has_key = if let Some(roster) = roster {
+            self.values.extend(given.iter().map(|column| (*column, tested[0].clone())));
+            Expr::Call { function: Function::Among(roster), args: tested, ty: Type::Bool }
+        } else {
+            let Some(mut rows) =
+                bounded(distinct(side, [&key_columns[..], &given].concat(), &mut self.fresh), reader).await?
+            else {
+                return Ok(false);
+            };
+            rows.retain(|row| keys.iter().zip(row).all(|(key, value)| key.nulls_equal || !value.is_null()));
+            let row_count = rows.len();
+            let table = Constants::new(tested, rows);
+            if table.row_count() < row_count && !(join.is_last_test && open.is_empty()) {
+                return Ok(false);
+            }
+            for (place, column) in given.iter().enumerate() {
+                let value = table.value(place, column.ty);
+                let value = if on_left.is_empty() { value } else { only_if(Expr::all(on_left.clone()), value) };
+                self.values.insert(*column, value);
+            }
+            table.has_key()
+        };
+        let matched = Expr::all(on_left.into_iter().chain([has_key]).chain(self.all_over_row(&open)));
         match join.kind {
             JoinKind::Inner | JoinKind::Semi => self.conditions.push(matched),
             JoinKind::Anti => self.conditions.push(not(is_true(matched))),

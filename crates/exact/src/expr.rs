@@ -208,6 +208,7 @@ impl fmt::Display for Expr {
             (Function::Negate, _) => write!(f, "-{}", operand(&args[0])),
             (Function::IsNull, _) => write!(f, "{} IS NULL", operand(&args[0])),
             (Function::Cast, _) => write!(f, "{}::{ty}", operand(&args[0])),
+            (Function::Among(roster), _) => write!(f, "{} IN (keys of {})", operand(&args[0]), roster.name),
             (Function::In(members), _) => {
                 let shown =
                     members.iter().take(MAX_MEMBERS_SHOWN).map(|value| Expr::Literal(value.clone(), args[0].ty()));

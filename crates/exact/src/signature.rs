@@ -192,7 +192,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             types.iter().try_for_each(|ty| condition(function, *ty))?;
             unchanged(Bool)
         }
-        (IsNull | In(_), [_]) => unchanged(Bool),
+        (IsNull | In(_) | Among(_), [_]) => unchanged(Bool),
         (_, [a, b]) if (function.is_comparison() || *function == Same) && a.common(*b).is_some() => unchanged(Bool),
         (NullIf, &[a, b]) if a.common(b).is_some() => {
             let ty = if b.is_numeric() { a.as_numeric() } else { a };

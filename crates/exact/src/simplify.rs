@@ -103,7 +103,8 @@ fn call(function: Function, mut args: Vec<Expr>, ty: Type, stable: Stable) -> Re
     }
     // These two stand for checks that PostgreSQL makes on rows, so without a row they raise nothing.
     let checks_rows = matches!(function, Function::NotNull(_) | Function::Presumed(_) | Function::OnlyRow);
-    let constant = args.iter().all(|arg| arg.literal().is_some()) && !is_never_folded(&function, &args, ty);
+    let is_left = is_never_folded(&function, &args, ty) || matches!(function, Function::Among(_));
+    let constant = args.iter().all(|arg| arg.literal().is_some()) && !is_left;
     let call = Expr::Call { function, args, ty };
     let is_folded = constant && (stable == Stable::Folded || !call.is_stable_call());
     match is_folded.then(|| call.evaluate_row(&|_| Value::Null)) {

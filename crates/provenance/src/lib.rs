@@ -67,7 +67,7 @@ pub use gates::gated;
 pub use levels::{Draft, Polynomials, Size, Subject, Want};
 pub use lineage::{lineage, test_for_twins};
 pub use passing::across;
-pub use refresh::{Changed, Coefficients, Editor, Premise, Refresh, folded, with_totals};
+pub use refresh::{Changed, Coefficients, Editor, Premise, Refresh, folded, with_few_groups, with_totals};
 pub use registry::Registry;
 pub use sink::{CostContext, TermQuery, TermSink};
 pub use specialise::Specialised;

@@ -49,20 +49,16 @@ pub fn across(conditions: &[Expr], side: &Plan, on: &[Expr]) -> Vec<Expr> {
 pub(crate) fn listing(condition: &Expr, ours: Column, theirs: Column) -> Option<Expr> {
     let Expr::Call { function, args, ty } = condition else { return None };
     let mut of_each = args.iter().map(|arg| listing(arg, ours, theirs));
-    let members = match (function, &args[..]) {
+    let function = match (function, &args[..]) {
         (Function::Or, _) => return of_each.collect::<Option<Vec<_>>>().map(Expr::any),
         (Function::And, _) => return of_each.find_map(|list| list),
-        (Function::In(members), [key]) if *key == ours.into() => members.clone(),
+        (Function::In(_) | Function::Among(_), [key]) if *key == ours.into() => function.clone(),
         (Function::Equal, [key, Expr::Literal(value, ty)]) if *key == ours.into() && are_alike(*ty, theirs.ty) => {
-            vec![value.clone()].into()
+            Function::In(vec![value.clone()].into())
         }
         _ => return None,
     };
-    are_alike(ours.ty, theirs.ty).then(|| Expr::Call {
-        function: Function::In(members),
-        args: vec![theirs.into()],
-        ty: *ty,
-    })
+    are_alike(ours.ty, theirs.ty).then(|| Expr::Call { function, args: vec![theirs.into()], ty: *ty })
 }
 
 fn are_alike(a: Type, b: Type) -> bool {

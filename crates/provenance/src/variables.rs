@@ -359,7 +359,7 @@ impl Variables {
     }
 
     /// What is known of a column's captured values, if some class reads it.
-    pub(crate) fn statistics(&self, table: &str, position: usize) -> Option<&ColumnStatistics> {
+    pub fn statistics(&self, table: &str, position: usize) -> Option<&ColumnStatistics> {
         let mut own = self.tables.iter().zip(0..).filter(|((name, _), _)| name == table);
         own.find_map(|((_, holds), id)| {
             let place = holds.iter().position(|holds| *holds == Holds::Value(position))?;

@@ -49,7 +49,9 @@ pub(super) fn implied(condition: &Expr, columns: &[Column]) -> Option<Expr> {
 
 /// What `condition`, which confines one column to constants, says of the column that `equality` makes equal to it.
 pub(super) fn transferred(condition: &Expr, equality: &Expr) -> Option<Expr> {
-    let Expr::Call { function: function @ (Function::Equal | Function::In(_)), args, ty } = condition else {
+    let Expr::Call { function: function @ (Function::Equal | Function::In(_) | Function::Among(_)), args, ty } =
+        condition
+    else {
         return None;
     };
     let [confined @ Expr::Column(_), constants @ ..] = args.as_slice() else { return None };

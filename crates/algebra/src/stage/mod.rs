@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::copies::is_steady;
 use self::failing_keys::hash_on_failing_keys;
-pub(crate) use self::part::same_value_as;
+pub use self::part::same_value_as;
 use self::part::{Key, Part};
 use crate::{Distribution, Fresh, Plan, Source, Sources, Thresholds};
 

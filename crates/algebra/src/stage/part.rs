@@ -134,7 +134,7 @@ impl Part {
 }
 
 /// The column that this expression only gives another type or spelling.
-pub(crate) fn same_value_as(expr: &Expr) -> Option<Column> {
+pub fn same_value_as(expr: &Expr) -> Option<Column> {
     match expr {
         Expr::Column(column) => Some(*column),
         Expr::Call { function: Function::Canonical, args, .. } => same_value_as(&args[0]),

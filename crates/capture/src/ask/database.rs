@@ -13,7 +13,7 @@ use std::sync::Arc;
 use algebra::{Plan, SortKey, Source};
 use dataflow::{Dataflow, Executor, Input, Inputs};
 use edits::Edits;
-use exact::{Code, Columns, Error, Result, Value};
+use exact::{Code, Columns, Error, Expr, Result, Roster, Value};
 use futures::{FutureExt, TryStreamExt};
 use language::{BoundChange, Change, Declaration, Declared, Edit, Relations, Scenario, Shown, Step, Table, WhatIf};
 use statement::{Answered, Call, Kept, Place, Renamed, Scope};
@@ -34,6 +34,9 @@ pub(crate) trait Subqueries: Sync {
         what_if: WhatIf,
         database: &'a Database<'a>,
     ) -> futures::future::BoxFuture<'a, Result<dataflow::Batches>>;
+
+    /// Whether the changes will only be run by the dataflow, which alone can read a [`Roster`].
+    fn allows_rosters(&self) -> bool;
 }
 
 #[derive(Clone)]
@@ -490,6 +493,26 @@ impl<S: Subqueries> edits::Reader for Earlier<'_, S> {
         }
         let (step, earlier) = (&self.what_if.steps()[self.count], self.what_if.first(self.count));
         values(self.database.call, self.subqueries.rows(plan, step, earlier, self.database).await?).await
+    }
+
+    async fn roster(&self, plan: Plan, tested: &Expr) -> Result<Option<Roster>> {
+        let (database, steps) = (self.database, self.what_if.steps());
+        // A question takes the changes before it along, to wherever it is asked.
+        let has_question = steps.iter().flat_map(|step| step.relations()).any(|name| database.scope.is_asked(&name));
+        let plan = database.edited(plan);
+        if !self.subqueries.allows_rosters() || has_question || plan.sources().len() != 1 {
+            return Ok(None);
+        }
+        let (table, position) =
+            (&steps[self.count].target.text, algebra::same_value_as(tested).map(|it| it.id as usize));
+        let today = database.tables.input(table);
+        let statistics = position.and_then(|position| match database.captured.zip(database.captured_name(table)) {
+            Some(((_, capture), name)) => capture.variables.content.statistics(name, position),
+            None => today.as_ref()?.relation()?.statistics.columns.get(position),
+        });
+        // Reading the list raises the same error, if it is one.
+        let Ok(inputs) = database.inputs(&plan).await else { return Ok(None) };
+        database.call.dataflow.roster(plan, &inputs, statistics)
     }
 }
 

@@ -144,7 +144,9 @@ pub(crate) async fn under<'a>(
 ) -> Result<Asked<'a>> {
     what_if.check_parameters(&[&Capture::named(scope, name)?.1.declaration])?;
     let names = BTreeSet::from([name.text.clone()]);
-    Ok(Asker::new(call, scope, subqueries).prepare(&names, what_if).await?.0.remove(0))
+    let mut asker = Asker::new(call, scope, subqueries);
+    asker.allows_rosters = false;
+    Ok(asker.prepare(&names, what_if).await?.0.remove(0))
 }
 
 /// Checks a scenario for a statement that reads these `names`, and so infers its arguments' types. Nothing is run.

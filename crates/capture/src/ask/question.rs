@@ -34,6 +34,8 @@ pub(super) struct Asker<'a> {
     depth: usize,
     /// Those that the statement whose subquery this is has [taken along](Step::inputs). Its calls' strings read them too.
     inputs: &'a [Coordinate],
+    /// See [`Subqueries::allows_rosters`].
+    pub allows_rosters: bool,
 }
 
 /// A capture that a `SELECT` reads, with its scenario bound.
@@ -81,7 +83,7 @@ impl Asked<'_> {
 
 impl<'a> Asker<'a> {
     pub fn new(call: &'a Call, scope: &'a Scope, subqueries: &'a AtomicUsize) -> Asker<'a> {
-        Asker { call, scope, subqueries, depth: 0, inputs: &[] }
+        Asker { call, scope, subqueries, depth: 0, inputs: &[], allows_rosters: true }
     }
 
     /// The captures among these names, and the database in which the tables among them are read.
@@ -243,5 +245,9 @@ impl Subqueries for Asker<'_> {
             Ok(attempts::answer(self.call, plan, &asked, database).await?.flow.batches)
         };
         asking.boxed()
+    }
+
+    fn allows_rosters(&self) -> bool {
+        self.allows_rosters
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use self::table::Nulls;
 pub(crate) use self::table::Takes;
 use self::table::{Failing, Written};
-use crate::{Code, Dates, Error, Expr, Mapping, Members, Result, Type};
+use crate::{Code, Dates, Error, Expr, Mapping, Members, Result, Roster, Type};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Function {
@@ -30,6 +30,8 @@ pub enum Function {
     Same,
     /// Membership in a list of constants.
     In(Members),
+    /// The same for a list that has yet to be read.
+    Among(Roster),
     /// The constant that has the arguments as its key, or NULL.
     Lookup(Mapping),
     /// `when, then, when, then, …, else`. A branch raises no error on a row that does not take it.

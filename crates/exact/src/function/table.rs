@@ -179,6 +179,7 @@ table! {
     Fails:          Shown("fails"),                 Overloads,                                Never,        No;
     ---
     In(members) =>  Shown("IN"),                    Overloads,                                members.nulls(), No;
+    Among(_) =>     Shown("IN"),                    Overloads,                                Strict,       No;
     Lookup(_) =>    Shown("lookup"),                Overloads,                                Anytime,      No;
     NotNull(_) =>   Shown("not_null"),              Overloads,                                Never,        May;
     Presumed(_) =>  Shown("presumed"),              Overloads,                                Never,        May;

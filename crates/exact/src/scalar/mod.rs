@@ -104,6 +104,7 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
         (IsNull, [value]) => Value::Bool(value.is_null()),
         (_, [a, b]) if function.is_comparison() || *function == Same => Value::Bool(function.holds(a.compare(b))),
         (Lookup(mapping), key) => mapping.get(key),
+        (Among(roster), _) => return Err(roster.unread()),
         (In(members), [value]) if members.has(value) => Value::Bool(true),
         (In(members), _) => {
             if members.has_null() {

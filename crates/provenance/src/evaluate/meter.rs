@@ -397,6 +397,7 @@ impl Meter {
             (Expr::Call { function: Function::In(members), .. }, [Expr::Column(column)]) => {
                 members.len() as f64 / table.columns[column.id as usize].distinct.max(1) as f64
             }
+            (Expr::Call { function: Function::Among(roster), .. }, _) => roster.found_share(),
             (Expr::Call { function: Function::Equal, .. }, [Expr::Column(column), Expr::Literal(..)]) => {
                 1.0 / table.columns[column.id as usize].distinct.max(1) as f64
             }
@@ -405,8 +406,12 @@ impl Meter {
         let if_even = conditions.iter().map(if_even).fold(1.0, f64::min);
         let Some(sample) = self.samples.get(&id).filter(|sample| sample.count > 0) else { return [if_even; 2] };
         *self.shares.borrow_mut().entry((id, conditions)).or_insert_with_key(|(_, conditions)| {
-            let truths =
-                Expr::all(conditions.clone()).evaluate(sample.count, &|own| sample.columns[own.id as usize].clone());
+            let mut all = Expr::all(conditions.clone());
+            all.replace(&mut |part| match part {
+                Expr::Call { function: Function::Among(roster), args, .. } => Some(roster.likeness(args[0].clone())),
+                _ => None,
+            });
+            let truths = all.evaluate(sample.count, &|own| sample.columns[own.id as usize].clone());
             let Ok(truths) = truths.map(|truths| truths.truths()) else { return [1.0; 2] };
             let strips = truths.set_indices().map(|row| row / STRIP_ROWS).dedup().count();
             match truths.count_set_bits() {

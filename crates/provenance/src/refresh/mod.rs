@@ -34,7 +34,7 @@ pub use self::groups::folded;
 pub use self::parts::Coefficients;
 pub use self::premises::Premise;
 pub(crate) use self::premises::{Claim, Origins};
-pub use self::totals::with_totals;
+pub use self::totals::{with_few_groups, with_totals};
 use crate::build::{is_empty, union};
 use crate::evaluate::Rows;
 use crate::registry::Registry;

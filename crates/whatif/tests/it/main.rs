@@ -61,6 +61,7 @@ mod refresh;
 mod relaxed_sql;
 mod revocations;
 mod rights;
+mod rosters;
 mod secrets;
 mod session_zones;
 mod shuffle;

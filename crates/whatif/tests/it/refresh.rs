@@ -176,6 +176,25 @@ fn a_customers_changes_are_followed_in_his_own_shard() -> Result<()> {
 }
 
 #[test]
+fn a_stray_date_keeps_no_totals_from_being_stored() -> Result<()> {
+    let told = |change: &str| -> Result<Vec<String>> {
+        let mut phones = Phones::on(1, &[])?;
+        phones.client.execute(change)?;
+        let yearly = BEST_PLAN[0].replace("'month'", "'year'").leak();
+        phones.capture([yearly, BEST_PLAN[1], BEST_PLAN[2]])?;
+        phones.client.execute(&days(DAYS, 1))?;
+        phones.client.notices.clear();
+        phones.client.execute("REFRESH CAPTURE c0")?;
+        let told = phones.client.notices.iter().filter_map(|it| Some(it.split_once("tables of terms")?.1.to_owned()));
+        let told = told.collect();
+        phones.tells("incrementally", &days(DAYS + 1, 1)).map(|()| told)
+    };
+    // The totals are one more table, which the first refresh computes.
+    assert_eq!(told("INSERT INTO calls VALUES (-1, 1, DATE '2900-01-01', 60)")?, told("SELECT 1")?);
+    Ok(())
+}
+
+#[test]
 fn a_feed_is_followed_through_lists() -> Result<()> {
     let mut phones = Phones::on(1, &[])?;
     phones.restart_with("listing::loose_files_max=return(0)")?;

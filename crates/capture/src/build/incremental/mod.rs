@@ -55,6 +55,9 @@ pub struct Basis {
     planned_bytes: u64,
     /// By place among its relations: the definitions of the totals that it keeps, and those of the terms that read any.
     definitions: BTreeMap<usize, algebra::Plan>,
+    /// The places of the terms whose groups have been counted, to tell whether totals would pay.
+    #[serde(default)]
+    counted: std::collections::BTreeSet<usize>,
 }
 
 /// A table as it was when the capture was last made afresh.
@@ -88,7 +91,8 @@ impl Basis {
             (name.clone(), PlannedFor { rows: *rows, nullable, pinned: found.fingerprint() })
         };
         let planned_bytes = bytes_of_terms(stored.iter().map(|stored| &stored.relation));
-        Basis { tables: scope.stored.iter().map(table).collect(), planned_bytes, definitions: BTreeMap::new() }
+        let (definitions, counted) = Default::default();
+        Basis { tables: scope.stored.iter().map(table).collect(), planned_bytes, definitions, counted }
     }
 }
 

@@ -11,7 +11,7 @@ use exact::Result;
 use fallback::Fallback;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
-use provenance::{Coefficients, Editor as _, Premise, Refresh, with_totals};
+use provenance::{Coefficients, Editor as _, Premise, Refresh, with_few_groups, with_totals};
 use tables::{Difference, Found, Relation, decode, encode};
 
 use super::editor::{Current, Editor, check_columns};
@@ -90,7 +90,7 @@ impl<'a> Stack<'a> {
             let is_ready = |place: &usize| !self.definitions[place].sources().iter().any(is_pending);
             let mut wave = vec![];
             for place in Vec::from_iter(pending.iter().copied().filter(is_ready)) {
-                let totals = self.keep_totals(place)?;
+                let totals = Box::pin(self.keep_totals(place)).await?;
                 if totals.is_empty() {
                     self.coefficients.define(view(place), &self.definitions[&place]);
                     wave.extend(pending.take(&place));
@@ -198,19 +198,23 @@ impl<'a> Stack<'a> {
     }
 
     /// Has a view that is about to be updated read its aggregates' totals from now on, if that pays. Gives their places.
-    fn keep_totals(&mut self, place: usize) -> Result<Vec<usize>> {
+    async fn keep_totals(&mut self, place: usize) -> Result<Vec<usize>> {
         if self.basis().definitions.contains_key(&place) || !self.is_stale(&self.definitions[&place]) {
             return Ok(vec![]);
         }
         let (query, mut places) = (self.definitions[&place].clone(), vec![]);
-        let editor = Editor::new(self.dataflow, &query, &self.sources);
+        let (mut editor, thresholds) = (Editor::new(self.dataflow, &query, &self.sources), self.dataflow.thresholds);
+        let counted = match self.basis().counted.insert(place) {
+            true => with_few_groups(&query, &mut editor, &self.coefficients, thresholds).await?,
+            false => BTreeSet::new(),
+        };
         let mut define = |totals: Plan| {
             let known = self.definitions.values().position(|other| *other == totals);
             places.push(known.unwrap_or(self.definitions.len()));
             self.definitions.insert(places[places.len() - 1], totals);
             view(places[places.len() - 1])
         };
-        let query = with_totals(&query, editor.sources(), &self.coefficients, self.dataflow.thresholds, &mut define)?;
+        let query = with_totals(&query, editor.sources(), &self.coefficients, thresholds, &counted, &mut define)?;
         if !places.is_empty() {
             self.definitions.insert(place, query);
             let own = Vec::from_iter(places.iter().chain([&place]).map(|at| (*at, self.definitions[at].clone())));
