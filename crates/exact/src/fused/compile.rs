@@ -6,6 +6,7 @@ use super::bounded::Bounded;
 use super::emit::{Emitter, FloatColumn};
 use super::input::Definition;
 use super::operation::Operation;
+use super::replaced::Replaced;
 use super::set::Set;
 use crate::calendar::DAY;
 use crate::{Column, Expr, Function, Members, Rounding, Type, Value, draw};
@@ -24,6 +25,7 @@ pub(super) struct Compiler<'a> {
     pub emitter: Emitter,
     /// Whether quotients are worked out to their last digit, which only a sum of them needs.
     pub wants_whole_quotients: bool,
+    pub replacements: Vec<Replaced>,
     depth: usize,
 }
 
@@ -34,6 +36,8 @@ pub(super) struct Number {
     pub scale: i32,
     /// How many places it shows, if that is known. A quotient may show more than the scale.
     pub places: Option<FloatColumn>,
+    /// If it is exact in some rows only, the place of its [`Replaced`].
+    pub replaced: Option<usize>,
 }
 
 /// Whether the outermost part is one that can be compiled, if its ranges allow.
@@ -56,13 +60,14 @@ pub(super) fn knows(expr: &Expr) -> bool {
 
 impl Number {
     pub fn fixed(digits: FloatColumn, scale: i32) -> Number {
-        Number { digits, scale, places: Some(FloatColumn::integer(scale.into())) }
+        Number { digits, scale, places: Some(FloatColumn::integer(scale.into())), replaced: None }
     }
 }
 
 impl<'a> Compiler<'a> {
     pub fn new(define: &'a mut dyn FnMut(Column) -> Option<Definition>) -> Compiler<'a> {
-        Compiler { define, columns: BTreeMap::new(), emitter: Emitter::new(), wants_whole_quotients: false, depth: 0 }
+        let (columns, emitter) = (BTreeMap::new(), Emitter::new());
+        Compiler { define, columns, emitter, wants_whole_quotients: false, replacements: vec![], depth: 0 }
     }
 
     pub fn number(&mut self, expr: &Expr) -> Option<Number> {
@@ -121,9 +126,25 @@ impl<'a> Compiler<'a> {
             let days = &mut numbers[usize::from(b.ty() == Type::Date)].digits;
             *days = self.emitter.times(*days, FloatColumn::integer(DAY.into()));
         }
+        match (function, &numbers[..]) {
+            (In(members), &[a]) => Some(Number::fixed(self.member(a, args[0].ty(), members)?, 0)),
+            (Coalesce, [first, rest @ ..]) => rest.iter().try_fold(*first, |a, b| self.coalesce(a, *b)),
+            (Greatest | Least, [first, rest @ ..]) => {
+                rest.iter().try_fold(*first, |a, b| self.extreme(*function == Greatest, a, *b))
+            }
+            _ => {
+                let result = self.apply(function, &numbers, ty)?;
+                Some(self.with_replaced(result, function, &numbers, ty))
+            }
+        }
+    }
+
+    /// A function that computes its result, and does not choose it.
+    pub fn apply(&mut self, function: &Function, numbers: &[Number], ty: Type) -> Option<Number> {
+        use Function::*;
         let truth = |digits| Number::fixed(digits, 0);
         let emitter = &mut self.emitter;
-        Some(match (function, &numbers[..]) {
+        Some(match (function, numbers) {
             (Cast, &[a]) => a,
             (Negate, &[a]) => Number { digits: emitter.negated(a.digits), ..a },
             (Abs, &[a]) => Number { digits: emitter.abs(a.digits), ..a },
@@ -145,6 +166,7 @@ impl<'a> Compiler<'a> {
                 digits: emitter.times(a.digits, b.digits),
                 scale: a.scale + b.scale,
                 places: a.places.zip(b.places).map(|(a, b)| emitter.plus(a, b)),
+                replaced: None,
             },
             (Divide, &[a, b]) if ty == Type::Numeric => self.over(a, b)?,
             (Divide | Quotient, &[a, b]) => self.quotient(a, b, 0, Rounding::Truncate)?,
@@ -157,11 +179,6 @@ impl<'a> Compiler<'a> {
                 let nulls = [emitter.is_null(a.digits), emitter.is_null(b.digits)];
                 let (both_null, equal) = (emitter.times(nulls[0], nulls[1]), self.compare(&Equal, a, b)?);
                 truth(self.emitter.coalesce(equal, both_null))
-            }
-            (In(members), &[a]) => truth(self.member(a, args[0].ty(), members)?),
-            (Coalesce, [first, rest @ ..]) => rest.iter().try_fold(*first, |a, b| self.coalesce(a, *b))?,
-            (Greatest | Least, [first, rest @ ..]) => {
-                rest.iter().try_fold(*first, |a, b| self.extreme(*function == Greatest, a, *b))?
             }
             _ => return None,
         })
@@ -207,7 +224,7 @@ impl<'a> Compiler<'a> {
     }
 
     /// The digits of both at the larger scale, and that scale.
-    fn align(&mut self, a: Number, b: Number) -> Option<(FloatColumn, FloatColumn, i32)> {
+    pub fn align(&mut self, a: Number, b: Number) -> Option<(FloatColumn, FloatColumn, i32)> {
         let scale = a.scale.max(b.scale);
         Some((self.rescaled(a, scale)?, self.rescaled(b, scale)?, scale))
     }
@@ -221,18 +238,22 @@ impl<'a> Compiler<'a> {
     ) -> Option<Number> {
         let (left, right, scale) = self.align(a, b)?;
         let places = a.places.zip(b.places).map(|(a, b)| self.emitter.extreme(true, a, b));
-        Some(Number { digits: f(&mut self.emitter, left, right)?, scale, places })
+        Some(Number { digits: f(&mut self.emitter, left, right)?, scale, places, replaced: None })
     }
 
     fn compare(&mut self, function: &Function, a: Number, b: Number) -> Option<FloatColumn> {
-        let (a, b, _) = self.align(a, b)?;
-        Some(self.emitter.compare(function, a, b))
+        let compare = |compiler: &mut Self, [a, b]: [Number; 2]| {
+            let (a, b, _) = compiler.align(a, b)?;
+            Some(Number::fixed(compiler.emitter.compare(function, a, b), 0))
+        };
+        Some(self.decided([a, b], compare)?.digits)
     }
 
     fn choose(&mut self, when: FloatColumn, yes: Number, no: Number) -> Option<Number> {
         let (a, b, scale) = self.align(yes, no)?;
         let places = yes.places.zip(no.places).map(|(a, b)| self.emitter.choose(when, a, b));
-        Some(Number { digits: self.emitter.choose(when, a, b), scale, places })
+        let chosen = Number { digits: self.emitter.choose(when, a, b), scale, places, replaced: None };
+        Some(self.with_replaced_choice(chosen, when, [yes, no]))
     }
 
     fn coalesce(&mut self, first: Number, second: Number) -> Option<Number> {
@@ -251,7 +272,7 @@ impl<'a> Compiler<'a> {
         let chosen = self.choose(is_second, second, first)?;
         let mut number = Number { digits, ..chosen };
         number.digits.low = chosen.digits.low;
-        Some(number)
+        Some(self.with_replaced_extreme(number, greatest, [first, second]))
     }
 
     /// The exact quotient, rounded once.
@@ -264,7 +285,7 @@ impl<'a> Compiler<'a> {
 
     fn round(&mut self, argument: &Expr, places: i32, rounding: Rounding) -> Option<Number> {
         (places.unsigned_abs() <= SCALE_MAX).then_some(())?;
-        let (exact, number) = match argument {
+        let number = match argument {
             // Small integers' quotient rounds as PostgreSQL's does (`rounded_quotient`), and even its ties are sure.
             Expr::Call { function: Function::Divide, args, ty: Type::Numeric } => {
                 let dividend = self.number(&args[0])?;
@@ -272,16 +293,26 @@ impl<'a> Compiler<'a> {
                 if let Some(exact) = self.quotient(dividend, divisor, places, rounding) {
                     return Some(exact);
                 }
-                (None, self.over(dividend, divisor)?)
+                let near = self.over(dividend, divisor)?;
+                self.with_replaced(near, &Function::Divide, &[dividend, divisor], Type::Numeric)
             }
-            _ => {
-                let number = self.number(argument)?;
-                if (number.digits.bounded.is_exact() || number.digits.low.is_some()) && places >= number.scale {
-                    return Some(Number::fixed(self.rescaled(number, places)?, places));
-                }
-                (self.quotient(number, Number::fixed(FloatColumn::integer(1), 0), places, rounding), number)
-            }
+            _ => self.number(argument)?,
         };
+        let is_whole = number.digits.bounded.is_exact() || number.digits.low.is_some();
+        if is_whole && places >= number.scale {
+            return Some(Number::fixed(self.rescaled(number, places)?, places));
+        }
+        // A value that stands in for another is seldom a half, and it is not worth the steps until many rows were.
+        let is_followed = rounding != Rounding::Nearest || self.emitter.settles_ties;
+        let number = Number { replaced: number.replaced.filter(|_| is_followed), ..number };
+        self.decided([number], |compiler, [number]| compiler.rounded(number, places, rounding))
+    }
+
+    fn rounded(&mut self, number: Number, places: i32, rounding: Rounding) -> Option<Number> {
+        if number.digits.bounded.is_exact() && places >= number.scale {
+            return Some(Number::fixed(self.rescaled(number, places)?, places));
+        }
+        let exact = self.quotient(number, Number::fixed(FloatColumn::integer(1), 0), places, rounding);
         let dropped = u32::try_from(number.scale - places).ok().filter(|dropped| *dropped > 0);
         exact
             .or_else(|| Some(Number::fixed(self.emitter.round_whole(number.digits, dropped?, rounding)?, places)))

@@ -51,6 +51,15 @@ impl FloatColumn {
         FloatColumn { low, ..FloatColumn::new(None, value as f64, Bounded::of_integers((value, value))) }
     }
 
+    /// A constant that is more than a value's error. It stands for no number.
+    pub fn tolerance_of(value: FloatColumn) -> FloatColumn {
+        FloatColumn::new(None, value.bounded.tolerance(), value.bounded)
+    }
+
+    pub fn is_always_null(&self) -> bool {
+        self.step.is_none() && self.factor.is_nan()
+    }
+
     pub fn power_of_ten(exponent: u32) -> FloatColumn {
         let Some(rest) = exponent.checked_sub(38) else { return FloatColumn::integer(10_i128.pow(exponent)) };
         FloatColumn::power_of_ten(rest + 1).scaled(FloatColumn::integer(10_i128.pow(37)))
@@ -99,6 +108,17 @@ impl Emitter {
 
     fn lane(&mut self, operation: Operation, args: &[usize], bounded: Bounded) -> FloatColumn {
         FloatColumn::of_step(bounded, || self.steps.add(operation, args))
+    }
+
+    /// A truth that is never NULL, of some steps.
+    pub fn truth(&mut self, operation: Operation, args: &[usize]) -> FloatColumn {
+        self.lane(operation, args, Bounded::truth(false))
+    }
+
+    /// The same value, but NULL in some rows.
+    pub fn without(&mut self, rows: FloatColumn, a: FloatColumn) -> FloatColumn {
+        let bounded = Bounded { nullable: true, ..a.bounded };
+        FloatColumn { low: a.low, ..self.emit(Operation::Choose, &[rows, FloatColumn::NULL, a], bounded) }
     }
 
     /// A step whose result is the lane, factor and all.

@@ -229,5 +229,5 @@ fn outlined(outline: Outline, mut step: impl FnMut(Part) -> usize) -> Number {
     let mut digits = FloatColumn::of_step(bounded, || step(Part::Digits));
     digits.low = (!bounded.is_exact()).then(|| Low::Step(step(Part::Low)));
     let places = FloatColumn::of_step(Bounded::of_integers(outline.places), || step(Part::Places));
-    Number { digits, scale: outline.scale.into(), places: Some(places) }
+    Number { digits, scale: outline.scale.into(), places: Some(places), replaced: None }
 }

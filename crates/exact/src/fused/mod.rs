@@ -32,6 +32,7 @@ mod operation;
 mod pass;
 mod program;
 mod quotient;
+mod replaced;
 mod running;
 mod schedule;
 mod set;

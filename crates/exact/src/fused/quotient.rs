@@ -29,9 +29,10 @@ impl Compiler<'_> {
             && let factor = FloatColumn::integer((10_i64.pow(more) / divisor as i64).into())
             && a.digits.bounded.times(factor.bounded).is_exact()
         {
-            return Some(Number { digits: self.emitter.times(a.digits, factor), scale: scale + more as i32, places });
+            let digits = self.emitter.times(a.digits, factor);
+            return Some(Number { digits, scale: scale + more as i32, places, replaced: None });
         }
-        let near = Number { digits: self.emitter.over(a.digits, b.digits)?, scale, places };
+        let near = Number { digits: self.emitter.over(a.digits, b.digits)?, scale, places, replaced: None };
         self.wants_whole_quotients.then(|| self.whole_quotient(a.digits, b.digits, near)).flatten().or(Some(near))
     }
 
@@ -88,7 +89,7 @@ impl Compiler<'_> {
         emitter.check(Operation::Within(-SHIFTED_MAX, SHIFTED_MAX), FloatColumn::of_step(bounded, || shifted));
         let mut digits = emitter.times(near.digits, FloatColumn::power_of_ten(shift));
         digits.low = Some(Low::Step(low));
-        Some(Number { digits, scale, places: Some(places) })
+        Some(Number { digits, scale, places: Some(places), replaced: None })
     }
 }
 

@@ -39,7 +39,7 @@ impl Kernel<'_> {
                 let has_any = emitter.compare(&crate::Function::Less, zero, number.digits);
                 digits = emitter.choose(has_any, digits, FloatColumn::NULL);
             }
-            number = Number { digits, places: Some(places), ..argument };
+            number = Number { digits, places: Some(places), replaced: None, ..argument };
         }
         if let Some(legal) = call.ty.digit_range() {
             number.digits = emitter.within(number.digits, legal)?;

@@ -58,7 +58,13 @@ fn number(rng: &mut StdRng, depth: u32) -> Expr {
         number(rng, depth)
     };
     let [a, b, c] = [operand(), operand(), operand()];
-    match rng.random_range(0..12) {
+    match rng.random_range(0..14) {
+        // Exact in some rows only.
+        12.. => {
+            let quotient = call(Divide, [a.cast(Type::Numeric).unwrap(), constant(rng)]);
+            let bound = if rng.random() { Expr::integer(0) } else { b };
+            call([Greatest, Least, Coalesce].choose(rng).unwrap().clone(), [quotient, bound])
+        }
         // Divided and multiplied again, a tie comes back a little to one side.
         0..3 => {
             let by = if rng.random() { constant(rng) } else { b };
@@ -239,5 +245,25 @@ fn durations_of_vectors_are_those_of_their_rows() {
             let at_once = expr.evaluate(ROWS, &|end| vectors[end.id as usize].clone());
             assert_eq!(at_once.ok().map(|all| Vec::from_iter(all.values())), by_row.collect());
         }
+    }
+}
+
+#[test]
+fn a_value_that_an_exact_one_has_replaced_is_not_doubtful() {
+    use Function::*;
+    let litres = Column { id: 0, ty: Type::Int4 };
+    let [sixty, half, seven, zero] = ["60.0", "0.5", "7", "0"].map(|text| Expr::number(text).unwrap());
+    let beyond = call(Subtract, [call(Divide, [litres.into(), sixty]), half.clone()]);
+    let is_small = call(Less, [litres.into(), Expr::integer(30)]);
+    let clamped = call(Greatest, [beyond.clone(), zero.clone()]);
+    let all = Vector::narrow((0..200).map(|row| [1, 29, 97, 1001][row % 4]).collect(), Type::Int4, None);
+    for expr in [
+        call(Ceil, [call(Divide, [clamped.clone(), litres.into()])]),
+        call(Greater, [call(Multiply, [clamped.clone(), half]), zero.clone()]),
+        call(Floor, [call(Least, [clamped, seven])]),
+        call(Truncate, [call(Case, [is_small, zero, beyond])]),
+    ] {
+        let got = expr.evaluate_factored(all.len, &|_| panic!("{expr} is doubtful"), &|_| Operand::Each(all.clone()));
+        assert!(got.unwrap().values().eq((0..all.len).map(|row| expr.evaluate_row(&|_| all.value(row)).unwrap())));
     }
 }
