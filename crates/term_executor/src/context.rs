@@ -36,6 +36,9 @@ pub struct Trace {
     pub dimension_joins: u64,
     /// Joins whose conditions on measures were filters of each candidate.
     pub layered_joins: u64,
+    /// Joins whose candidates went to their groups side by side.
+    #[serde(default)]
+    pub unrolled_joins: u64,
     /// Joins whose rows were first tested against a sparse set of keys.
     pub sifted_joins: u64,
     /// Rows of a product's small side that were taken as constants.
@@ -77,6 +80,7 @@ impl Trace {
         self.sifted_joins += other.sifted_joins;
         self.constant_partners += other.constant_partners;
         self.layered_joins += other.layered_joins;
+        self.unrolled_joins += other.unrolled_joins;
         self.index_searches += other.index_searches;
         self.sieves += other.sieves;
         self.compiled_aggregates += other.compiled_aggregates;
@@ -103,6 +107,7 @@ impl fmt::Display for Trace {
             (self.crossed, "dimensions crossed"),
             (self.dimension_joins, "joins on dimensions"),
             (self.layered_joins, "joins in layers"),
+            (self.unrolled_joins, "joins unrolled"),
             (self.sifted_joins, "joins sifted"),
             (self.constant_partners, "partners as constants"),
             (self.index_searches, "index searches"),

@@ -3,13 +3,14 @@
 //! A frame is handed all the way up before the next is begun, so what is made of a segment is used while in the cache.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use algebra::{JoinKind, Pairing, Plan, SortKey, Source, join_keys};
 
 use exact::{Code, Column, Error, Expr, Result, Value, Vector};
 
-use crate::aggregate::Aggregation;
+use crate::aggregate::{Aggregation, Unrolling};
 use crate::context::{Context, Limits, Trace};
 use crate::decline::{Computed, Remainder};
 use crate::frame::Frame;
@@ -114,33 +115,50 @@ impl<'a> Run<'a> {
     /// Yields the plan's rows, with at least the `needed` columns. There is a frame even if there is no row, since an
     /// aggregate without keys makes its one row from that.
     pub fn frames(&mut self, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
-        self.at_least_one(plan, needed, sink, |run, sink| run.operate(plan, needed, sink))
+        self.frames_beside(None, plan, needed, sink)
+    }
+
+    /// The same, but for those that an aggregate takes straight from the join on which the plan rests.
+    fn frames_beside(&mut self, unrolling: Option<&Unrolling>, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+        self.at_least_one(plan, needed, unrolling, sink, |run, sink| run.operate(plan, needed, unrolling, sink))
     }
 
     /// The same, or fewer rows that make the same aggregates.
-    fn frames_for(&mut self, aggregation: &Aggregation, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+    fn frames_for(
+        &mut self,
+        (aggregation, unrolling): (&Aggregation, Option<&Unrolling>),
+        plan: &Plan,
+        needed: &Columns,
+        sink: Sink,
+    ) -> Result<()> {
         match plan {
-            Plan::Keep { input, .. } => self.frames_for(aggregation, input, needed, sink),
+            Plan::Keep { input, .. } => self.frames_for((aggregation, unrolling), input, needed, sink),
             Plan::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, on }
                 if let Some(extremes) = aggregation.extremes_of(&within(needed, right)) =>
             {
-                self.at_least_one(plan, needed, sink, |run, sink| {
-                    run.join(*kind, (left, right), on, (needed, &extremes), sink)
+                self.at_least_one(plan, needed, None, sink, |run, sink| {
+                    run.join(*kind, (left, right), on, (needed, &extremes, None), sink)
                 })
             }
-            _ => self.frames(plan, needed, sink),
+            _ => self.frames_beside(unrolling, plan, needed, sink),
         }
     }
 
     /// The same, or fewer rows of which the same pass these conditions.
-    fn frames_under(&mut self, conditions: &[Expr], plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+    fn frames_under(
+        &mut self,
+        (conditions, unrolling): (&[Expr], Option<&Unrolling>),
+        plan: &Plan,
+        needed: &Columns,
+        sink: Sink,
+    ) -> Result<()> {
         match plan {
-            Plan::Keep { input, .. } => self.frames_under(conditions, input, needed, sink),
+            Plan::Keep { input, .. } => self.frames_under((conditions, unrolling), input, needed, sink),
             Plan::Window { input, window } if let leaders @ Some(_) = leaders::wanted(window, conditions) => {
                 let window = WindowOperator { window, read: within(&(needed | &plan.reads()), input), leaders };
-                self.at_least_one(plan, needed, sink, |run, sink| run.window(input, &window, sink))
+                self.at_least_one(plan, needed, None, sink, |run, sink| run.window(input, &window, sink))
             }
-            _ => self.frames(plan, needed, sink),
+            _ => self.frames_beside(unrolling, plan, needed, sink),
         }
     }
 
@@ -148,6 +166,7 @@ impl<'a> Run<'a> {
         &mut self,
         plan: &Plan,
         needed: &Columns,
+        unrolling: Option<&Unrolling>,
         sink: Sink,
         operate: impl FnOnce(&mut Self, Sink) -> Result<()>,
     ) -> Result<()> {
@@ -156,36 +175,39 @@ impl<'a> Run<'a> {
             has_yielded = true;
             sink(frame, context)
         })?;
-        if has_yielded { Ok(()) } else { sink(Table::concat(vec![], &within(needed, plan)).into(), &mut self.context) }
+        if has_yielded || unrolling.is_some_and(Unrolling::has_yielded) {
+            return Ok(());
+        }
+        sink(Table::concat(vec![], &within(needed, plan)).into(), &mut self.context)
     }
 
     /// Runs the plan's topmost operator, which need yield nothing if it has no row.
-    fn operate(&mut self, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+    fn operate(&mut self, plan: &Plan, needed: &Columns, unrolling: Option<&Unrolling>, sink: Sink) -> Result<()> {
         governor::checkpoint();
         let and_reads = || needed | &plan.reads();
         let table = match plan {
             Plan::Scan { source, columns } => return self.scan(source, columns, needed, sink),
-            Plan::Keep { input, .. } => return self.frames(input, needed, sink),
+            Plan::Keep { input, .. } => return self.frames_beside(unrolling, input, needed, sink),
             Plan::Extend { input, column, value } if !needed.contains(column) && !value.can_fail() => {
-                return self.frames(input, needed, sink);
+                return self.frames_beside(unrolling, input, needed, sink);
             }
             Plan::Extend { input, column, value } => {
                 let mut below = and_reads();
                 below.remove(column);
-                return self.frames(input, &below, &mut |mut frame, context| {
+                return self.frames_beside(unrolling, input, &below, &mut |mut frame, context| {
                     frame.extend(*column, value, context);
                     sink(frame, context)
                 });
             }
-            Plan::Filter { input, conditions } => return self.filter(input, conditions, needed, &and_reads(), sink),
+            Plan::Filter { input, conditions } => return self.filter(input, (conditions, unrolling), needed, &and_reads(), sink),
             // With keys alone, a row's first partner settles it.
             Plan::Join { kind, left, right, on }
                 if kind.is_existence_test() && !join_keys(on, &left.columns()).1.is_empty() =>
             {
                 let (right, on) = algebra::condense(left, right, on, &mut self.context.fresh)?;
-                return self.join(*kind, (left, &right), &on, (needed, &[]), sink);
+                return self.join(*kind, (left, &right), &on, (needed, &[], None), sink);
             }
-            Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, (needed, &[]), sink),
+            Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, (needed, &[], unrolling), sink),
             Plan::Recursion { inputs, recursion } => return self.recursion(inputs, recursion, sink),
             Plan::Union { inputs, columns } => return self.union(inputs, columns, needed, sink),
             Plan::Aggregate { input, keys, aggregates, additive } => {
@@ -241,13 +263,13 @@ impl<'a> Run<'a> {
     fn filter(
         &mut self,
         input: &Plan,
-        conditions: &[Expr],
+        (conditions, unrolling): (&[Expr], Option<&Unrolling>),
         needed: &Columns,
         read: &Columns,
         sink: Sink,
     ) -> Result<()> {
         let (number, mut place, mut picked) = (self.context.sifted.number(input, conditions), 0, vec![]);
-        self.frames_under(conditions, input, read, &mut |mut frame, context| {
+        self.frames_under((conditions, unrolling), input, read, &mut |mut frame, context| {
             let rows = frame.live_rows();
             sifted::filter(&mut frame, conditions, number, place, context);
             place += 1;
@@ -267,8 +289,14 @@ impl<'a> Run<'a> {
         read: &Columns,
         sink: Sink,
     ) -> Result<()> {
-        let (mut all, mut counted, mut ungrouped) = (Gathered::default(), vec![], None);
-        self.frames_for(aggregation, input, read, &mut |mut frame, context| {
+        let (shared, mut counted, mut ungrouped) = (RefCell::new((Gathered::default(), sink)), vec![], None);
+        let mut take_part = |part: Table, context: &mut Context| {
+            let (all, sink) = &mut *shared.borrow_mut();
+            if additive { sink(part.into(), context) } else { context.hold(part, &mut all.parts) }
+        };
+        let unrolling = Unrolling::of(aggregation, (input, read), &mut take_part);
+        self.frames_for((aggregation, unrolling.as_ref()), input, read, &mut |mut frame, context| {
+            let (all, sink) = &mut *shared.borrow_mut();
             if ungrouped.is_none() && aggregation.parts_are_rows() && aggregation.parts_are_single(&frame) {
                 return match additive {
                     true => sink(aggregation.row_by_row(frame, context)?, context),
@@ -287,6 +315,7 @@ impl<'a> Run<'a> {
                 None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
             }
         })?;
+        let (mut all, sink) = shared.into_inner();
         if let (Some(frame), context) = (ungrouped, &mut self.context) {
             if all.frames.is_empty() && all.parts.is_empty() {
                 return sink(aggregation.row_by_row(frame, context)?, context);
@@ -370,7 +399,7 @@ impl<'a> Run<'a> {
         kind: JoinKind,
         (left, right): (&Plan, &Plan),
         on: &[Expr],
-        (needed, extremes): (&Columns, &Extremes),
+        (needed, extremes, unrolling): (&Columns, &Extremes, Option<&Unrolling>),
         sink: Sink,
     ) -> Result<()> {
         let (keys, rest) = join_keys(on, &left.columns());
@@ -389,7 +418,7 @@ impl<'a> Run<'a> {
         }
         let join =
             Join::new(kind, (&keys, &rest), (within(&kept, left), within(&kept, right)), table)?.for_only(extremes);
-        let mut apply = |frame, context: &mut Context| join.apply(frame, context, sink);
+        let mut apply = |frame, context: &mut Context| join.apply(frame, unrolling, context, sink);
         match kind {
             // Which right rows have no partner can be told only from all left rows together.
             JoinKind::Full => apply(self.table(left, &within(&read, left))?.into(), &mut self.context),

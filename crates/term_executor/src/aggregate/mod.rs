@@ -6,6 +6,7 @@
 mod distinct;
 mod groups;
 mod pass;
+mod unrolled;
 
 use algebra::Fresh;
 use arrow::buffer::BooleanBuffer;
@@ -17,6 +18,7 @@ use crate::separate::Partitioned;
 use crate::table::{Columns, Table};
 use groups::Groups;
 use pass::add_up;
+pub use unrolled::{Candidate, UNROLLED_MAX, Unrolling, all_in_turn, any};
 
 /// Groups are streamed if an array of slots would have fewer rows than this for each, and the key ranges on average no
 /// more rows than this.

@@ -3,12 +3,15 @@
 //! A condition whose columns have few combinations is tested once for each of those. That leaves each combination with a
 //! few *candidates*. The frame then goes on once for the first candidate of each row, once for the second, and so on:
 //! the *layers*. A condition on a measure, such as `pay > lower_end`, is a filter of each layer, with the bound looked up
-//! once a cell.
+//! once a cell. An aggregate whose groups do not depend on the candidate takes all of them at once instead (`unrolled`).
+
+use std::collections::BTreeMap;
 
 use algebra::JoinKind;
 use exact::{Column, Expr, Function, Result, Type, Vector};
 
 use super::{Join, is_found};
+use crate::aggregate::{Candidate, UNROLLED_MAX, Unrolling, all_in_turn, any};
 use crate::context::Context;
 use crate::frame::{Frame, row_numbers};
 use crate::ranks::ABSENT;
@@ -131,6 +134,7 @@ impl Join<'_> {
         &self,
         mut left: Frame,
         layers: &Layers,
+        unrolling: Option<&Unrolling>,
         context: &mut Context,
         sink: Sink,
     ) -> Result<()> {
@@ -141,6 +145,11 @@ impl Join<'_> {
         }
         if !self.extremes.is_empty() && partners.len() > 1 {
             return sink(self.with_extremes(left, layers, context)?, context);
+        }
+        if let Some(unrolling) = unrolling
+            && self.unroll(left.clone(), layers, unrolling, context)?
+        {
+            return Ok(());
         }
         // If all is tested, the first layer can also stand for the rows that have no partner.
         let kind = if untested.is_empty() { self.kind } else { JoinKind::Inner };
@@ -164,64 +173,72 @@ impl Join<'_> {
         sink(left, context)
     }
 
+    /// Hands an aggregate each row once, with all its candidates. False if they are one, or many, or it has refused them.
+    fn unroll(&self, mut left: Frame, layers: &Layers, unrolling: &Unrolling, context: &mut Context) -> Result<bool> {
+        let is_padded = self.kind == JoinKind::Left;
+        let frames = layers.partners.len() + usize::from(is_padded && !layers.untested.is_empty());
+        if !(2..=UNROLLED_MAX).contains(&frames) || left.reads_neighbours() {
+            return Ok(false);
+        }
+        let mut candidates = self.tested(&mut left, layers, &self.right_columns, context)?;
+        if is_padded {
+            let values = self.right_columns.iter().map(|column| (*column, Expr::null(column.ty))).collect();
+            candidates.push(Candidate { meets: Expr::call(Function::Not, vec![any_meets(&candidates)])?, values });
+        }
+        unrolling.add(left, candidates, context)
+    }
+
     /// Each row once, with the extremes among its partners: as for the first rule that it meets.
     fn with_extremes(&self, mut left: Frame, layers: &Layers, context: &mut Context) -> Result<Frame> {
-        let mut candidates = self.tested(&mut left, layers, context)?;
-        candidates.iter_mut().for_each(|(meets, _)| *meets = left.bind(meets, context).into());
-        for (at, (column, function)) in self.extremes.iter().enumerate() {
-            let own = |(meets, values): &(Expr, Vec<Column>)| {
-                let args = vec![meets.clone(), values[at].into(), Expr::null(column.ty)];
+        let wanted = self.extremes.iter().map(|(column, _)| *column).collect();
+        let mut candidates = self.tested(&mut left, layers, &wanted, context)?;
+        candidates.iter_mut().for_each(|own| own.meets = left.bind(&own.meets, context).into());
+        for (column, function) in self.extremes {
+            let own = |Candidate { meets, values }: &Candidate| {
+                let args = vec![meets.clone(), values[column].clone(), Expr::null(column.ty)];
                 Expr::Call { function: Function::Case, args, ty: column.ty }
             };
             let args = candidates.iter().map(own).collect();
             left.extend(*column, &Expr::Call { function: function.clone(), args, ty: column.ty }, context);
         }
         if self.kind == JoinKind::Inner {
-            left.filter(&any_meets(candidates), context);
+            left.filter(&any_meets(&candidates), context);
         }
         Ok(left)
     }
 
     /// Whether some candidate meets all conditions. It is never NULL.
     fn is_matched(&self, left: &mut Frame, layers: &Layers, context: &mut Context) -> Result<Expr> {
-        self.tested(left, layers, context).map(any_meets)
+        Ok(any_meets(&self.tested(left, layers, &Columns::new(), context)?))
     }
 
-    /// For each layer: whether its candidate does, and its values of the columns whose extremes are wanted.
-    fn tested(&self, left: &mut Frame, layers: &Layers, context: &mut Context) -> Result<Vec<(Expr, Vec<Column>)>> {
-        let wanted = || self.extremes.iter().map(|(column, _)| *column);
-        let mut matches = vec![];
+    /// Each layer's candidate, with at least the `wanted` columns.
+    fn tested(
+        &self,
+        left: &mut Frame,
+        layers: &Layers,
+        wanted: &Columns,
+        context: &mut Context,
+    ) -> Result<Vec<Candidate>> {
+        let compared = layers.untested.iter().flat_map(Expr::columns).filter(|own| self.right.has(*own));
+        let (read, mut candidates) = (wanted | &compared.collect(), vec![]);
         for &partner in &layers.partners {
-            let read: Columns = layers
-                .untested
-                .iter()
-                .flat_map(Expr::columns)
-                .filter(|own| self.right.has(*own))
-                .chain(wanted())
-                .collect();
-            let names = Vec::from_iter(read.into_iter().map(|column| (column, context.fresh.column(column.ty))));
-            let name = |column: Column| names.iter().find(|(own, _)| *own == column).map(|(_, name)| *name);
-            let right = self.right.renamed(&|column| Vec::from_iter(name(column)));
+            let names = BTreeMap::from_iter(read.iter().map(|column| (*column, context.fresh.column(column.ty))));
+            let right = self.right.renamed(&|column| Vec::from_iter(names.get(&column).copied()));
             let dimension = left.dimension_of(partner).expect("layers lie in a dimension");
             Join { right, kind: JoinKind::Inner, ..self.clone() }.attach(&mut left.dimensions[dimension].1, partner);
-            // Unlike `AND`, `CASE` tests nothing more once a condition is NULL.
-            let and = |rest: Expr, mut condition: Expr| {
-                condition
-                    .replace(&mut |part| if let Expr::Column(own) = part { name(*own).map(Expr::from) } else { None });
-                Expr::Call { function: Function::Case, args: vec![condition, rest, false.into()], ty: Type::Bool }
-            };
-            let meets = match &layers.untested[..] {
-                [] => is_found(partner)?,
-                untested => [is_found(partner)?].iter().chain(untested).cloned().rfold(true.into(), and),
-            };
-            matches.push((meets, wanted().filter_map(name).collect()));
+            let values = names.into_iter().map(|(column, name)| (column, name.into())).collect();
+            let mut candidate = Candidate { meets: is_found(partner)?, values };
+            if !layers.untested.is_empty() {
+                let untested = layers.untested.iter().map(|condition| candidate.own(condition));
+                candidate.meets = all_in_turn([is_found(partner)?].into_iter().chain(untested));
+            }
+            candidates.push(candidate);
         }
-        Ok(matches)
+        Ok(candidates)
     }
 }
 
-/// Whether there is an error must not depend on the order of the candidates, so all are tested.
-fn any_meets(candidates: Vec<(Expr, Vec<Column>)>) -> Expr {
-    let mut args = Vec::from_iter(candidates.into_iter().map(|(meets, _)| meets));
-    if args.len() == 1 { args.remove(0) } else { Expr::Call { function: Function::Greatest, args, ty: Type::Bool } }
+fn any_meets(candidates: &[Candidate]) -> Expr {
+    any(candidates.iter().map(|own| own.meets.clone()))
 }

@@ -15,6 +15,7 @@ use algebra::{JoinKey, JoinKind};
 use arrow::buffer::ScalarBuffer;
 use exact::{Column, Expr, Function, Result, Type, Value, Vector, lanes};
 
+use crate::aggregate::Unrolling;
 use crate::context::Context;
 use crate::frame::{Frame, row_numbers};
 use crate::index::Index;
@@ -74,8 +75,8 @@ impl<'a> Join<'a> {
         Join { extremes, ..self }
     }
 
-    /// Joins a frame of the left side.
-    pub fn apply(&self, mut left: Frame, context: &mut Context, sink: Sink) -> Result<()> {
+    /// Joins a frame of the left side. If its rows have a few candidates each, `unrolling` may take them in place of `sink`.
+    pub fn apply(&self, mut left: Frame, unrolling: Option<&Unrolling>, context: &mut Context, sink: Sink) -> Result<()> {
         let keys: Vec<_> = self.keys.iter().map(|key| left.bind(&key.left, context)).collect();
         let drops_unmatched = matches!(self.kind, JoinKind::Inner | JoinKind::Semi);
         if drops_unmatched {
@@ -92,7 +93,7 @@ impl<'a> Join<'a> {
             _ => self.rest.is_empty(),
         };
         if !is_lookup && let Some(layers) = self.layers(&mut left, partner, context)? {
-            return self.join_layers(left, &layers, context, sink);
+            return self.join_layers(left, &layers, unrolling, context, sink);
         }
         let needed = &self.left_columns | &Columns::from([partner]);
         match self.kind {

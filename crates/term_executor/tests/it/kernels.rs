@@ -405,6 +405,7 @@ fn bills_take_every_path() {
         taken(|trace| trace.index_searches),
         taken(|trace| trace.crossed),
         taken(|trace| trace.layered_joins),
+        taken(|trace| trace.unrolled_joins),
         taken(|trace| trace.general_aggregates),
         traces.iter().filter(|trace| trace.is_none()).count(),
     ];
