@@ -9,7 +9,7 @@
 //! sides are stored apart, and its key stays in each term as that term's condition (`fan_out`).
 //!
 //! Further rules remove what would keep terms apart, or have a scenario repeat fixed work: a division by a constant
-//! (`quotients`, `places`), an inner aggregate or window (`inner`, `alike`), aggregates that need different keys (`apart`, `counted`), a join
+//! (`quotients`, `places`), an inner aggregate or window (`inner`, `alike`, `through`), aggregates that need different keys (`apart`, `counted`), a join
 //! that searches (`pairs`), and the copies of a `WITH` query (`share`).
 //!
 //! Doing fixed work early means doing it for rows that a live condition might have kept from it, and `x / y` may fail
@@ -33,6 +33,7 @@ mod quotients;
 mod reduce;
 mod region;
 mod share;
+mod through;
 mod twins;
 
 use algebra::{Fresh, Plan, Source, Thresholds, optimize, prune};
@@ -84,7 +85,10 @@ impl<'a> Cut<'a> {
 
     /// Adds the plan's term queries to the registry, and returns its residual.
     pub fn split(self, plan: Plan, registry: &mut Registry) -> Result<Plan> {
-        let plan = optimize(quotients::as_products(plan, &registry.sources)?, &registry.sources)?;
+        let mut plan = optimize(quotients::as_products(plan, &registry.sources)?, &registry.sources)?;
+        if terms_in(&plan).next().is_none() && through::sum_through(&mut plan, &self, registry)? {
+            plan = optimize(plan, &registry.sources)?;
+        }
         let first = registry.len();
         let mut splitter = Splitter::new(self, &plan, registry, false);
         let factorised = splitter.split(plan.clone())?;
