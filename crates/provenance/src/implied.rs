@@ -21,13 +21,27 @@ impl<'a> Picked<'a> {
 
     /// What can be said of a value in these rows.
     pub fn bounds(&self, value: &Expr) -> Bounds {
-        value.bounds(&|column| self.conjuncts.iter().fold((self.bounds)(column), |all, own| narrowed(all, column, own)))
+        value.bounds(&|column| {
+            let bounds = self.conjuncts.iter().fold((self.bounds)(column), |all, own| narrowed(all, column, own));
+            let nullable = bounds.nullable && !self.conjuncts.iter().any(|own| rejects_null(own, column));
+            Bounds { nullable, ..bounds }
+        })
     }
 
     /// Whether another condition is true in all of them. It errs towards no.
     pub fn all_meet(&self, other: &Expr) -> bool {
         let holds = |part: &Expr| self.conjuncts.contains(part) || self.bounds(part).decided() == Some(true);
         conjuncts(other.clone()).iter().all(holds)
+    }
+}
+
+/// Whether a condition is never true where a column is NULL.
+fn rejects_null(condition: &Expr, column: Column) -> bool {
+    let Expr::Call { function, args, .. } = condition else { return false };
+    match function {
+        Function::And => args.iter().any(|arg| rejects_null(arg, column)),
+        Function::Or => args.iter().all(|arg| rejects_null(arg, column)),
+        _ => (function.is_comparison() || matches!(function, Function::In(_))) && args.contains(&column.into()),
     }
 }
 
@@ -55,4 +69,23 @@ fn narrowed(bounds: Bounds, column: Column, condition: &Expr) -> Bounds {
     let from = std::cmp::max_by(low, from, Value::compare);
     let to = std::cmp::min_by(high, to, Value::compare);
     if from.compare(&to).is_le() { Bounds::between(from, to, false) } else { bounds }
+}
+
+#[cfg(test)]
+mod tests {
+    use exact::Type;
+
+    use super::*;
+
+    #[test]
+    fn a_comparison_or_a_list_picks_no_null() {
+        let [key, other] = [0, 1].map(|id| Expr::from(Column { id, ty: Type::Int4 }));
+        let call = |function, args: &[&Expr]| Expr::call(function, args.iter().copied().cloned().collect()).unwrap();
+        let is_null = call(Function::IsNull, &[&key]);
+        let (equal, listed) =
+            (call(Function::Equal, &[&other, &key]), call(Function::In([1, 5].map(Value::Int).into_iter().collect()), &[&key]));
+        let implies = |condition: &Expr| Picked::by(condition, &|_| Bounds::ANY).all_meet(&call(Function::Not, &[&is_null]));
+        assert!(implies(&equal) && implies(&listed) && implies(&call(Function::Or, &[&equal, &listed])));
+        assert!(!implies(&call(Function::Or, &[&equal, &is_null])) && !implies(&call(Function::Same, &[&other, &key])));
+    }
 }

@@ -59,6 +59,8 @@ pub(crate) struct Database<'a> {
     pub(super) suspects: Vec<Suspect>,
     /// The capture's table that a statement is joining to others, if it reads only columns that a `BY` names.
     being_joined: Option<&'a str>,
+    /// Whether the plans that read it are a statement's subqueries.
+    is_for_subquery: bool,
 }
 
 impl<'a> Database<'a> {
@@ -76,6 +78,7 @@ impl<'a> Database<'a> {
             other_changes: vec![],
             suspects: vec![],
             being_joined: None,
+            is_for_subquery: false,
         }
     }
 
@@ -295,7 +298,7 @@ impl<'a> Database<'a> {
             }
         }
         stand_ins.extend(self.inputs(&plan).await?);
-        Ok((plan, stand_ins))
+        if self.is_for_subquery { self.with_kept_aggregates(plan, stand_ins).boxed().await } else { Ok((plan, stand_ins)) }
     }
 
     async fn input(&self, name: &str) -> Result<Option<Input>> {
@@ -492,7 +495,8 @@ impl<S: Subqueries> edits::Reader for Earlier<'_, S> {
             return Err(Error::new(Code::DECLINED, "a subquery differs from point to point"));
         }
         let (step, earlier) = (&self.what_if.steps()[self.count], self.what_if.first(self.count));
-        values(self.database.call, self.subqueries.rows(plan, step, earlier, self.database).await?).await
+        let database = Box::new(Database { is_for_subquery: true, ..self.database.clone() });
+        values(database.call, self.subqueries.rows(plan, step, earlier, &database).await?).await
     }
 
     async fn roster(&self, plan: Plan, tested: &Expr) -> Result<Option<Roster>> {

@@ -20,6 +20,7 @@ mod database;
 pub mod describe;
 mod explain;
 mod fault;
+mod kept_aggregates;
 mod naming;
 mod narrow;
 pub mod polynomial;

@@ -28,6 +28,7 @@ mod grants;
 mod histories;
 mod hostile;
 mod http;
+mod inner_sums;
 mod lakes;
 mod level_cache;
 mod listed_types;
