@@ -236,8 +236,9 @@ impl Operation {
                 true => map(out, a, |a| truth(!is_near_half(a * factor, tolerance))),
                 false => map(out, a, |a| truth(!is_near_whole(a * factor, tolerance))),
             },
-            Affine { factor, addend } => map(out, a, |a| a * factor + addend),
-            Sum { factors } => zip(out, a, b, |a, b| a * factors[0] + b * factors[1]),
+            Affine { factor, addend } => map(out, a, |a| a.mul_add(factor, addend)),
+            Sum { factors: [1.0, factor] } => zip(out, a, b, |a, b| b.mul_add(factor, a)),
+            Sum { factors } => zip(out, a, b, |a, b| a.mul_add(factors[0], b * factors[1])),
             Multiply => zip(out, a, b, |a, b| a * b),
             Divide => zip(out, a, b, |a, b| a / b),
             Abs => map(out, a, f64::abs),
@@ -246,7 +247,7 @@ impl Operation {
             Extreme { greatest: true, .. } => zip(out, a, b, f64::max),
             Extreme { .. } => zip(out, a, b, f64::min),
             Floor { factor, nudge, inverse, symmetric: false } => {
-                map(out, a, |a| ((a * factor + nudge) * inverse).floor())
+                map(out, a, |a| (a.mul_add(factor, nudge) * inverse).floor())
             }
             Floor { factor, nudge, inverse, .. } => {
                 map(out, a, |a| ((a * factor + nudge.copysign(a * factor)) * inverse).trunc())

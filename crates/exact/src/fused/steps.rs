@@ -24,6 +24,10 @@ pub(super) struct Steps {
     pub required: Vec<usize>,
     pub tables: Vec<ScalarBuffer<f64>>,
     pub sets: Vec<Set>,
+    /// The steps whose latest arguments are the same form a list. Here is the last of those without any, and then by argument.
+    last_after: Vec<Option<usize>>,
+    /// By step, the one before it in its list.
+    earlier_alike: Vec<Option<usize>>,
 }
 
 /// Where some truths are false, a row is rejected, or else doubtful.
@@ -93,8 +97,11 @@ impl Steps {
     /// A step that takes its arguments as they are.
     pub fn add_at(&mut self, grain: Grain, operation: Operation, args: &[usize]) -> usize {
         let step = Step { operation, args: std::array::from_fn(|at| args.get(at).map(|arg| *arg as u32)), grain };
-        let first = args.iter().max().map_or(0, |last| last + 1);
-        self.all[first..].iter().position(|earlier| *earlier == step).map(|at| first + at).unwrap_or_else(|| {
+        self.last_after.resize(self.all.len() + 1, None);
+        let last = &mut self.last_after[args.iter().max().map_or(0, |last| last + 1)];
+        let mut alike = std::iter::successors(*last, |later| self.earlier_alike[*later]);
+        alike.find(|earlier| self.all[*earlier] == step).unwrap_or_else(|| {
+            self.earlier_alike.push(last.replace(self.all.len()));
             self.all.push(step);
             self.all.len() - 1
         })

@@ -17,6 +17,9 @@ const ARGS_MAX: usize = 4;
 const SEATS: usize = (32 - ARGS_MAX) / WAYS as usize;
 /// Free in any node with fewer arguments.
 const SPARE: u8 = ARGS_MAX as u8 - 1;
+/// So many tests keep their masks, each with a register for each way. The last register of all is for gathers.
+const TESTS: usize = 3;
+const GATHER_MASK: u8 = 7;
 const VECTOR_BYTES: u32 = 64;
 
 /// A node's place among all.
@@ -44,6 +47,8 @@ pub enum Kind {
     },
     Unary(Opcode),
     Binary(Opcode),
+    /// Its result takes the place of a.
+    Ternary(Opcode),
     /// c where a and b pass this test, and otherwise d.
     Select(Opcode),
     /// At the places a, sixteen values that lie here in the pool.
@@ -62,6 +67,9 @@ struct Assembler<'a> {
     code: Code,
     pool: &'a mut Pool,
     seats: [Option<Id>; SEATS],
+    /// Those whose masks are at hand, and how many have been made.
+    tests: [Option<(Opcode, [Option<Id>; 2])>; TESTS],
+    tests_made: usize,
     /// By node: the last that reads it, and where it lies in the pool.
     last_readers: Vec<Option<usize>>,
     pooled: Vec<Option<u32>>,
@@ -78,8 +86,8 @@ pub fn assemble(nodes: &[Node], pool: &mut Pool) -> Code {
         }
     }
     let pooled = vec![None; nodes.len()];
-    let mut assembler =
-        Assembler { nodes, code: Code::new(WAYS, 4 * nodes.len()), pool, seats: [None; _], last_readers, pooled };
+    let (code, seats, tests) = (Code::new(WAYS, 4 * nodes.len()), [None; _], [None; _]);
+    let mut assembler = Assembler { nodes, code, pool, seats, tests, tests_made: 0, last_readers, pooled };
     (0..nodes.len()).for_each(|id| assembler.node(id));
     assembler.code
 }
@@ -101,18 +109,35 @@ impl Assembler<'_> {
     fn node(&mut self, id: usize) {
         let Node { kind, args } = self.nodes[id];
         let Some(last_reader) = self.last_readers[id].filter(|_| !matches!(kind, Kind::Constant(_))) else { return };
-        let seats: [_; ARGS_MAX] = std::array::from_fn(|at| self.fetch(args[at]?, at as u8, id));
-        // That writes its result before it has read its argument.
-        if !matches!(kind, Kind::Permute(_)) {
+        let (mask, is_tested) = match kind {
+            Kind::Select(test) | Kind::StoreBits(_, test) => self.mask_for(test, [args[0], args[1]]),
+            _ => (0, false),
+        };
+        let fetch = |at: usize| self.fetch(args[at].filter(|_| at >= 2 || !is_tested)?, at as u8, id);
+        let seats: [_; ARGS_MAX] = std::array::from_fn(fetch);
+        // Those write their results before they have read their arguments.
+        if !matches!(kind, Kind::Permute(_) | Kind::Ternary(_) | Kind::Gather(_)) {
             self.release(id);
         }
         let has_result = last_reader > id || matches!(kind, Kind::StoreRunning(..));
         let own = if has_result { self.take_seat(id as Id, id) } else { 0 };
         for way in 0..WAYS {
-            let args = std::array::from_fn(|at| seats[at].map_or(at as u8, |seat| register(seat, way)));
-            self.instructions(kind, way, register(own, way), args);
+            let args: [u8; ARGS_MAX] = std::array::from_fn(|at| seats[at].map_or(at as u8, |seat| register(seat, way)));
+            if let (Kind::Select(test) | Kind::StoreBits(_, test), false) = (kind, is_tested) {
+                self.code.emit(test, [Mask(mask + way), Vector(args[0]), Vector(args[1])]);
+            }
+            self.instructions(kind, (way, mask + way), register(own, way), args);
         }
         self.release(id);
+    }
+
+    /// The first way's register for a test's mask, and whether it is there already.
+    fn mask_for(&mut self, test: Opcode, args: [Option<Id>; 2]) -> (u8, bool) {
+        let known = self.tests.iter().position(|own| *own == Some((test, args)));
+        let place = known.unwrap_or(self.tests_made % TESTS);
+        self.tests_made += usize::from(known.is_none());
+        self.tests[place] = Some((test, args));
+        (1 + place as u8 * WAYS, known.is_some())
     }
 
     /// Brings an argument into its seat, or a constant into this register.
@@ -158,8 +183,8 @@ impl Assembler<'_> {
         }
     }
 
-    fn instructions(&mut self, kind: Kind, way: u8, own: u8, args: [u8; ARGS_MAX]) {
-        let (code, mask, vector) = (&mut self.code, 1 + way, u32::from(way));
+    fn instructions(&mut self, kind: Kind, (way, mask): (u8, u8), own: u8, args: [u8; ARGS_MAX]) {
+        let (code, vector) = (&mut self.code, u32::from(way));
         let (out, [a, b, c, d]) = (Vector(own), args.map(Vector));
         match kind {
             Kind::Constant(_) => unreachable!("its readers load it"),
@@ -173,15 +198,23 @@ impl Assembler<'_> {
             }
             Kind::Unary(opcode) => code.emit(opcode, [out, a]),
             Kind::Binary(opcode) => code.emit(opcode, [out, a, b]),
-            Kind::Select(test) => {
-                code.emit(test, [Mask(mask), a, b]);
-                code.masked(VBLENDMPD, mask, [out, d, c]);
+            Kind::Ternary(opcode) => {
+                code.emit(VMOVUPD_LOAD, [out, a]);
+                code.emit(opcode, [out, b, c]);
             }
+            Kind::Select(_) => code.masked(VBLENDMPD, mask, [out, d, c]),
             Kind::Permute(offset) => {
                 code.emit(VMOVUPD_LOAD, [out, in_pool(offset)]);
                 code.emit(VPERMT2PD, [out, a, in_pool(offset + VECTOR_BYTES)]);
             }
-            // Plain loads are quicker than the instruction that gathers.
+            Kind::Gather(offset) if super::gathers_quickly() => {
+                let values = Memory { base: TABLE, index: Register::ZMM0 + u32::from(args[0]), scale: 8, offset: 0 };
+                code.emit(MOV, [Word(TABLE), in_pool(offset)]);
+                code.emit(KXNORB, [Mask(GATHER_MASK), Mask(0), Mask(0)]);
+                // It would wait for what the register held.
+                code.emit(VPXORQ, [out, out, out]);
+                code.masked(VGATHERQPD, GATHER_MASK, [out, values]);
+            }
             Kind::Gather(offset) => {
                 let (places, value) =
                     (self.pool.add(&[0]), Memory { base: TABLE, index: SCRATCH, scale: 8, offset: 0 });
@@ -203,10 +236,7 @@ impl Assembler<'_> {
                 code.emit(opcode, [out, a, if way == 0 { in_tile(tile, ROW, 8, 0) } else { Vector(own - 1) }]);
                 code.emit(VMOVUPD_STORE, [in_tile(tile, ROW, 8, 8 * vector + 8), out]);
             }
-            Kind::StoreBits(tile, test) => {
-                code.emit(test, [Mask(mask), a, b]);
-                code.emit(KMOVB, [in_tile(tile, VECTOR, 1, vector), Mask(mask)]);
-            }
+            Kind::StoreBits(tile, _) => code.emit(KMOVB, [in_tile(tile, VECTOR, 1, vector), Mask(mask)]),
         }
     }
 }

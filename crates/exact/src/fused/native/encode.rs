@@ -22,7 +22,6 @@ pub const VMAXPD: Opcode = opcode(EVEX_Vmaxpd_zmm_k1z_zmm_zmmm512b64_sae);
 /// Like [`VMAXPD`], it gives its second operand if either is NaN.
 pub const VMINPD: Opcode = opcode(EVEX_Vminpd_zmm_k1z_zmm_zmmm512b64_sae);
 pub const VPANDQ: Opcode = opcode(EVEX_Vpandq_zmm_k1z_zmm_zmmm512b64);
-pub const VPORQ: Opcode = opcode(EVEX_Vporq_zmm_k1z_zmm_zmmm512b64);
 pub const VPXORQ: Opcode = opcode(EVEX_Vpxorq_zmm_k1z_zmm_zmmm512b64);
 pub const VPADDQ: Opcode = opcode(EVEX_Vpaddq_zmm_k1z_zmm_zmmm512b64);
 pub const VPMULLQ: Opcode = opcode(EVEX_Vpmullq_zmm_k1z_zmm_zmmm512b64);
@@ -46,6 +45,11 @@ pub const VPMOVZXBQ: Opcode = opcode(EVEX_Vpmovzxbq_zmm_k1z_xmmm64);
 pub const VMOVSD: Opcode = opcode(EVEX_Vmovsd_xmm_k1z_m64);
 pub const VMOVHPD: Opcode = opcode(EVEX_Vmovhpd_xmm_xmm_m64);
 pub const VINSERTF64X2: Opcode = opcode(EVEX_Vinsertf64x2_zmm_k1z_zmm_xmmm128_imm8);
+pub const VFMADD213PD: Opcode = opcode(EVEX_Vfmadd213pd_zmm_k1z_zmm_zmmm512b64_er);
+/// `a & b | c`, where a is also the result.
+pub const AND_THEN_OR: Opcode = opcode(EVEX_Vpternlogq_zmm_k1z_zmm_zmmm512b64_imm8).with(0xEA);
+pub const VGATHERQPD: Opcode = opcode(EVEX_Vgatherqpd_zmm_k1_vm64z);
+pub const KXNORB: Opcode = opcode(VEX_Kxnorb_kr_kr_kr);
 pub const KMOVB: Opcode = opcode(VEX_Kmovb_m8_kr);
 pub const MOV: Opcode = opcode(Mov_r64_rm64);
 

@@ -13,7 +13,7 @@ use crate::{Rounding, draw};
 const SIGN: u64 = 1 << 63;
 
 /// A test, and its two operands.
-type Condition = (Opcode, Id, Id);
+pub(super) type Condition = (Opcode, Id, Id);
 
 /// A loop in the making.
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub(in crate::fused) struct Lowering {
     ids: HashMap<Node, Id, foldhash::fast::RandomState>,
     pub(super) pool: Pool,
     tiles: usize,
+    /// Truths that are looked up as a bit, with the tests of those.
+    pub(super) bit_tests: Vec<(Id, Condition)>,
     pub(super) tables: Vec<ScalarBuffer<f64>>,
 }
 
@@ -127,13 +129,13 @@ impl Lowering {
                 let addend = self.float(addend);
                 self.binary(VSUBPD, addend, a)
             }
-            Affine { factor, addend } => {
-                let product = self.times(a, factor);
-                self.plus(product, addend)
-            }
+            Affine { factor, addend } => self.affine(a, factor, addend),
+            Sum { factors: [1.0, 1.0] } => self.binary(VADDPD, a, b),
+            Sum { factors: [1.0, -1.0] } => self.binary(VSUBPD, a, b),
+            Sum { factors: [1.0, factor] } => self.times_plus(b, factor, a),
             Sum { factors } => {
-                let (a, b) = (self.times(a, factors[0]), self.times(b, factors[1].abs()));
-                self.binary(if factors[1] < 0.0 { VSUBPD } else { VADDPD }, a, b)
+                let b = self.times(b, factors[1]);
+                self.times_plus(a, factors[0], b)
             }
             Multiply => self.binary(VMULPD, a, b),
             Divide => self.binary(VDIVPD, a, b),
@@ -144,7 +146,7 @@ impl Lowering {
             }
             Floor { factor, nudge, inverse, symmetric } => {
                 let value = self.times(a, factor);
-                let nudged = if symmetric { self.outwards(value, nudge) } else { self.plus(value, nudge) };
+                let nudged = if symmetric { self.outwards(value, nudge) } else { self.affine(a, factor, nudge) };
                 let quotient = self.times(nudged, inverse);
                 self.unary(if symmetric { ROUND_TO_ZERO } else { ROUND_DOWN }, quotient)
             }
@@ -259,6 +261,27 @@ impl Lowering {
         if addend == 0.0 { a } else { self.with_bits(VADDPD, a, addend.to_bits()) }
     }
 
+    fn affine(&mut self, a: Id, factor: f64, addend: f64) -> Id {
+        if factor == 1.0 || addend == 0.0 {
+            let product = self.times(a, factor);
+            return self.plus(product, addend);
+        }
+        let addend = self.float(addend);
+        self.times_plus(a, factor, addend)
+    }
+
+    /// It rounds once.
+    fn times_plus(&mut self, a: Id, factor: f64, b: Id) -> Id {
+        let factor = self.float(factor);
+        self.node(Kind::Ternary(VFMADD213PD), &[a, factor, b])
+    }
+
+    /// `a & mask | others`.
+    pub(super) fn masked_into(&mut self, a: Id, mask: u64, others: Id) -> Id {
+        let mask = self.bits(mask);
+        self.node(Kind::Ternary(AND_THEN_OR), &[a, mask, others])
+    }
+
     /// So much further from zero.
     fn outwards(&mut self, a: Id, distance: f64) -> Id {
         let distance = self.float(distance);
@@ -271,8 +294,7 @@ impl Lowering {
     }
 
     fn with_sign(&mut self, size: Id, of: Id) -> Id {
-        let sign = self.with_bits(VPANDQ, of, SIGN);
-        self.binary(VPORQ, size, sign)
+        self.masked_into(of, SIGN, size)
     }
 
     pub(super) fn select(&mut self, (test, a, b): Condition, yes: Id, no: Id) -> Id {
@@ -307,6 +329,7 @@ impl Lowering {
     }
 
     fn is_true(&mut self, truth: Id) -> Condition {
-        self.condition(truth).unwrap_or_else(|| (EQUAL, truth, self.float(1.0)))
+        let bit_test = self.bit_tests.iter().find(|(own, _)| *own == truth).map(|(_, test)| *test);
+        bit_test.or_else(|| self.condition(truth)).unwrap_or_else(|| (EQUAL, truth, self.float(1.0)))
     }
 }

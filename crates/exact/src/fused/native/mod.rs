@@ -68,6 +68,15 @@ pub(super) fn is_possible() -> bool {
     false
 }
 
+/// Whether the instruction that gathers beats plain loads. It does on Intel's cores from Sapphire Rapids on, which alone have
+/// half floats. Their forerunners' microcode slows it down, and AMD's cores are slow at it.
+fn gathers_quickly() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512fp16");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
 /// None if the system gives no executable memory.
 fn executable(instructions: Code) -> Option<Arc<Mmap>> {
     let kept = || KEPT.lock().unwrap_or_else(PoisonError::into_inner);

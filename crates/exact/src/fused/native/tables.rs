@@ -19,6 +19,7 @@ use crate::kernel::{float, lanes, whole};
 /// Two vectors of a table are looked up in by one instruction. Up to so many words, that beats loading each.
 const PERMUTED: usize = 16;
 const PERMUTED_MAX: usize = 64;
+const FRACTION_BITS: u32 = f64::MANTISSA_DIGITS - 1;
 /// Packing pays only if each entry is looked up so often.
 const USES_AN_ENTRY_MIN: usize = 4;
 
@@ -76,13 +77,24 @@ impl Lowering {
         self.binary(VPSRLVQ, word, shift)
     }
 
-    fn unpack(&mut self, entry: Id, shift: u32, field: &Field) -> Id {
-        let ones = self.bits((1 << field.bits) - 1);
-        let shifted = if shift == 0 { entry } else { self.with_bits(VPSRLVQ, entry, shift.into()) };
-        let own = self.binary(VPANDQ, shifted, ones);
-        let distance = self.unary(VCVTQQ2PD, own);
-        let value = self.plus(distance, field.least as f64);
-        if field.nullable { self.null_where((VPCMPEQQ, own, ones), value) } else { value }
+    /// With the right exponent over them, a field's bits are a float as they lie: a power of two, plus the distance.
+    fn unpack(&mut self, mut entry: Id, mut shift: u32, field: &Field) -> Id {
+        if shift + field.bits > FRACTION_BITS {
+            entry = self.with_bits(VPSRLVQ, entry, std::mem::take(&mut shift).into());
+        }
+        let (ones, power) = (((1 << field.bits) - 1) << shift, (1_u64 << (FRACTION_BITS - shift)) as f64);
+        let exponent = self.bits(power.to_bits());
+        let raised = self.masked_into(entry, ones, exponent);
+        let value = self.plus(raised, field.least as f64 - power);
+        if field.nullable {
+            let null = self.bits(power.to_bits() | ones);
+            return self.null_where((VPCMPEQQ, raised, null), value);
+        }
+        if (field.least, field.bits) == (0, 1) {
+            let bit = self.bits(ones);
+            self.bit_tests.push((value, (VPTESTMQ, entry, bit)));
+        }
+        value
     }
 
     fn word_at(&mut self, table: &ScalarBuffer<f64>, places: Id) -> Id {
