@@ -71,6 +71,11 @@ impl Slots {
         Some(Census(vec![[0; 2]; span.div_ceil(32) as usize]))
     }
 
+    /// Whether each key is its own number.
+    pub fn are_keys(&self) -> bool {
+        matches!(self.0, Form::All(_))
+    }
+
     /// How many numbers there are.
     pub fn count(&self) -> usize {
         match &self.0 {

@@ -82,9 +82,12 @@ mod tests {
         let [key, other] = [0, 1].map(|id| Expr::from(Column { id, ty: Type::Int4 }));
         let call = |function, args: &[&Expr]| Expr::call(function, args.iter().copied().cloned().collect()).unwrap();
         let is_null = call(Function::IsNull, &[&key]);
-        let (equal, listed) =
-            (call(Function::Equal, &[&other, &key]), call(Function::In([1, 5].map(Value::Int).into_iter().collect()), &[&key]));
-        let implies = |condition: &Expr| Picked::by(condition, &|_| Bounds::ANY).all_meet(&call(Function::Not, &[&is_null]));
+        let (equal, listed) = (
+            call(Function::Equal, &[&other, &key]),
+            call(Function::In([1, 5].map(Value::Int).into_iter().collect()), &[&key]),
+        );
+        let implies =
+            |condition: &Expr| Picked::by(condition, &|_| Bounds::ANY).all_meet(&call(Function::Not, &[&is_null]));
         assert!(implies(&equal) && implies(&listed) && implies(&call(Function::Or, &[&equal, &listed])));
         assert!(!implies(&call(Function::Or, &[&equal, &is_null])) && !implies(&call(Function::Same, &[&other, &key])));
     }

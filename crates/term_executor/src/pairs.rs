@@ -135,7 +135,7 @@ impl Sides {
         let (ids, count) = (groups.all_ids(), groups.keys.rows);
         for ties in [Ties::Doubtful, Ties::Settled] {
             let Some((mut totals, doubtful)) = self.run(work, ties, (&ids, count), context) else { continue };
-            let used = lanes::set_places(&lanes::test(&totals.rows(count * points.rows), |rows| rows != 0));
+            let used = lanes::set_places(&totals.reached(count * points.rows));
             if used.is_empty() && keys.is_empty() {
                 return Ok(None);
             }

@@ -119,7 +119,13 @@ impl<'a> Run<'a> {
     }
 
     /// The same, but for those that an aggregate takes straight from the join on which the plan rests.
-    fn frames_beside(&mut self, unrolling: Option<&Unrolling>, plan: &Plan, needed: &Columns, sink: Sink) -> Result<()> {
+    fn frames_beside(
+        &mut self,
+        unrolling: Option<&Unrolling>,
+        plan: &Plan,
+        needed: &Columns,
+        sink: Sink,
+    ) -> Result<()> {
         self.at_least_one(plan, needed, unrolling, sink, |run, sink| run.operate(plan, needed, unrolling, sink))
     }
 
@@ -199,7 +205,9 @@ impl<'a> Run<'a> {
                     sink(frame, context)
                 });
             }
-            Plan::Filter { input, conditions } => return self.filter(input, (conditions, unrolling), needed, &and_reads(), sink),
+            Plan::Filter { input, conditions } => {
+                return self.filter(input, (conditions, unrolling), needed, &and_reads(), sink);
+            }
             // With keys alone, a row's first partner settles it.
             Plan::Join { kind, left, right, on }
                 if kind.is_existence_test() && !join_keys(on, &left.columns()).1.is_empty() =>
@@ -207,7 +215,9 @@ impl<'a> Run<'a> {
                 let (right, on) = algebra::condense(left, right, on, &mut self.context.fresh)?;
                 return self.join(*kind, (left, &right), &on, (needed, &[], None), sink);
             }
-            Plan::Join { kind, left, right, on } => return self.join(*kind, (left, right), on, (needed, &[], unrolling), sink),
+            Plan::Join { kind, left, right, on } => {
+                return self.join(*kind, (left, right), on, (needed, &[], unrolling), sink);
+            }
             Plan::Recursion { inputs, recursion } => return self.recursion(inputs, recursion, sink),
             Plan::Union { inputs, columns } => return self.union(inputs, columns, needed, sink),
             Plan::Aggregate { input, keys, aggregates, additive } => {

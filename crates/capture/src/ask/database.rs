@@ -298,7 +298,11 @@ impl<'a> Database<'a> {
             }
         }
         stand_ins.extend(self.inputs(&plan).await?);
-        if self.is_for_subquery { self.with_kept_aggregates(plan, stand_ins).boxed().await } else { Ok((plan, stand_ins)) }
+        if self.is_for_subquery {
+            self.with_kept_aggregates(plan, stand_ins).boxed().await
+        } else {
+            Ok((plan, stand_ins))
+        }
     }
 
     async fn input(&self, name: &str) -> Result<Option<Input>> {

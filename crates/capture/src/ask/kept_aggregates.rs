@@ -26,7 +26,8 @@ impl Database<'_> {
     pub(super) async fn with_kept_aggregates(&self, plan: Plan, mut inputs: Inputs) -> Result<(Plan, Inputs)> {
         let manifest = self.captured.and_then(|(found, _)| Some(found.snapshot.as_ref()?.id()));
         let may_gain = self.call.settings.fast_paths()
-            && plan.contains(&|node| matches!(node, Plan::Aggregate { .. }) && self.groups_max(node, &inputs).is_some())
+            && plan
+                .contains(&|node| matches!(node, Plan::Aggregate { .. }) && self.groups_max(node, &inputs).is_some())
             && plan.sources().iter().all(|source| inputs.contains_key(source))
             && !plan.has_failing_subquery();
         let Some(manifest) = manifest.filter(|_| may_gain) else { return Ok((plan, inputs)) };
@@ -70,7 +71,8 @@ impl Database<'_> {
             let is_pinned = self.is_captured(name) && input.relation()?.external.is_none();
             input.identity().filter(|_| is_pinned).map(|_| input.rows())
         };
-        let (rows, thresholds) = (aggregate.sources().into_iter().map(rows).sum::<Option<u64>>()?, self.call.dataflow.thresholds);
+        let (rows, thresholds) =
+            (aggregate.sources().into_iter().map(rows).sum::<Option<u64>>()?, self.call.dataflow.thresholds);
         (rows >= thresholds.shrink(ROWS_MIN)).then(|| GROUPS_MAX.min(rows / thresholds.shrink(ROWS_A_GROUP_MIN)))
     }
 }

@@ -3,6 +3,7 @@
 //! A group's words lie side by side, in *bands* of up to four. One vector instruction then does a whole band, for about
 //! what a single word costs, and with one cache miss.
 
+use super::unpack::Band;
 use crate::kernel::lanes;
 
 const WIDTH_MAX: usize = 4;
@@ -11,8 +12,6 @@ const WIDTH_MAX: usize = 4;
 const PARTS: usize = 8;
 /// While groups are no more than this, each of those parts has its own copy of them. It is odd, to spread them in the cache.
 const COPIED_GROUPS: usize = 65;
-/// So many groups stay in the first-level cache while their words are taken apart.
-const SPLIT_GROUPS: usize = 256;
 
 /// Some words of each group, all of which begin at zero.
 pub(super) struct Bands {
@@ -62,33 +61,24 @@ impl Bands {
         }
     }
 
-    /// Each word's value by group, for the groups that it has known. It forgets them.
-    pub fn take(&mut self) -> impl Iterator<Item = Vec<i64>> {
-        for ((are_sums, by_group), by_part) in
-            self.are_sums.chunks(WIDTH_MAX).zip(&mut self.by_group).zip(&self.by_part)
+    /// The words of so many groups, band by band. It forgets them.
+    pub fn take(&mut self, groups: usize) -> Vec<Band> {
+        let mut bands = vec![];
+        for ((are_sums, mut words), by_part) in
+            self.are_sums.chunks(WIDTH_MAX).zip(self.by_group.drain(..)).zip(&self.by_part)
         {
             let width = are_sums.len().next_power_of_two();
+            words.resize(groups * width, 0);
             for copy in by_part.chunks(COPIED_GROUPS * width) {
-                for (at, (own, word)) in by_group.iter_mut().zip(copy).enumerate() {
+                for (at, (own, word)) in words.iter_mut().zip(copy).enumerate() {
                     let raised = -i64::from(are_sums.get(at & (width - 1)) == Some(&false));
                     combine::<1, true>(std::array::from_mut(own), [*word], [raised]);
                 }
             }
+            bands.push(Band { words, width });
         }
-        self.are_sums.chunks(WIDTH_MAX).zip(self.by_group.drain(..)).flat_map(|(own, band)| match own.len() {
-            1 => vec![band],
-            2 => split::<2>(&band, 2),
-            words => split::<4>(&band, words),
-        })
+        bands
     }
-}
-
-fn split<const N: usize>(band: &[i64], words: usize) -> Vec<Vec<i64>> {
-    let mut all = Vec::from_iter((0..words).map(|_| Vec::with_capacity(band.len() / N)));
-    for groups in band.as_chunks::<N>().0.chunks(SPLIT_GROUPS) {
-        all.iter_mut().enumerate().for_each(|(word, own)| own.extend(groups.iter().map(|group| group[word % N])));
-    }
-    all
 }
 
 fn add<const N: usize, const RAISES: bool>(

@@ -40,6 +40,7 @@ mod steps;
 mod stretches;
 mod temporal;
 mod totals;
+mod unpack;
 
 pub use self::grain::{Grain, Mask, SLACK_ROWS, TILE_ROWS, is_empty, keep, narrow_mut};
 pub use self::input::{Definition, Digit, Feed, Floats, Outline, Part, wide_float};

@@ -29,9 +29,9 @@ impl Compiler<'_> {
         use Function::*;
         let replaced = match (function, args) {
             _ if result.digits.bounded.is_exact() || args.iter().all(|arg| arg.replaced.is_none()) => None,
-            (Cast | Negate | Abs | Add | Subtract | Multiply, _) => self.all_replaced(args).and_then(|(rows, args)| {
-                Some(Replaced { rows, by: self.apply(function, &args, ty)? })
-            }),
+            (Cast | Negate | Abs | Add | Subtract | Multiply, _) => self
+                .all_replaced(args)
+                .and_then(|(rows, args)| Some(Replaced { rows, by: self.apply(function, &args, ty)? })),
             (Divide, &[a, b]) if ty == Type::Numeric => self.replaced(a).and_then(|a| self.replaced_quotient(a, b)),
             _ => None,
         };

@@ -13,7 +13,7 @@
 //! A sum gets as many bits as its bound needs, and several share a word. A negative one borrows from the next, and gives
 //! it back when they are unpacked. Words are added up for each cell in vectors, and only then go to their group.
 
-use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 
 use super::bands::Bands;
 use super::bounded::Bounded;
@@ -26,6 +26,7 @@ use super::pass::Kernel;
 use super::program::Program;
 use super::schedule::Engine;
 use super::steps::Verdict;
+use super::unpack::{self, Band, Lane};
 use crate::kernel::{Digits, Number, lanes};
 use crate::{Aggregate, Fold, Numeric, Result, Rounding, Type, Value, Vector};
 
@@ -41,19 +42,16 @@ pub struct Totals {
     /// Its outputs are the slot, and then the words.
     program: Program,
     bands: Bands,
-    /// Once all rows are added: each word's value by group.
-    words: Vec<Vec<i64>>,
+    /// The groups' words, once all rows are added, or if those are added row by row.
+    words: Vec<Band>,
+    /// How many groups have had a row, and then how many are retained.
+    reached: usize,
+    /// The lanes of the groups that are retained. That of the rows is missing if none needs it.
+    values: Vec<(Lane, Digits)>,
     rows: Lane,
     aggregates: Vec<Option<(Form, Type)>>,
     is_by_cell: bool,
     groups: Vec<u32>,
-}
-
-#[derive(Clone, Copy)]
-struct Lane {
-    word: usize,
-    shift: u32,
-    bits: u32,
 }
 
 /// How an aggregate is put together.
@@ -137,7 +135,17 @@ impl Kernel<'_> {
         while verdicts.pop_if(|verdict| verdict.rejects).is_some() {}
         let bands = Bands::new(lanes.words.iter().map(|(_, is_sum, _)| *is_sum).collect());
         let (program, is_by_cell) = (steps.finish(&outputs, &verdicts, engine), grain != Grain::Row);
-        Some(Totals { program, bands, words: vec![], rows, aggregates, is_by_cell, groups: vec![] })
+        Some(Totals {
+            program,
+            bands,
+            words: vec![],
+            reached: 0,
+            values: vec![],
+            rows,
+            aggregates,
+            is_by_cell,
+            groups: vec![],
+        })
     }
 }
 
@@ -298,43 +306,62 @@ impl Totals {
     /// values are [the same](super::Definition::Same) in all. Nothing is gathered, scattered or reduced.
     pub fn add_each(&mut self, groups: std::ops::Range<usize>, count: usize, feed: Feed) -> &Mask {
         self.program.run(groups.len(), feed);
-        self.words.resize_with(self.bands.width(), || vec![0; count]);
+        self.words.resize_with(self.bands.width(), || Band { words: vec![0; count], width: 1 });
         for (word, by_group) in self.words.iter_mut().enumerate() {
-            self.bands.combine_each(word, &mut by_group[groups.clone()], self.program.output(1 + word));
+            self.bands.combine_each(word, &mut by_group.words[groups.clone()], self.program.output(1 + word));
         }
         &self.program.doubtful
     }
 
-    /// How many rows each of so many groups has had. No more can be added then.
-    pub fn rows(&mut self, groups: usize) -> ScalarBuffer<i64> {
+    /// Whether each of so many groups has had a row. No more can be added then.
+    pub fn reached(&mut self, groups: usize) -> BooleanBuffer {
         if self.words.is_empty() {
-            self.words.extend(self.bands.take());
+            self.words = self.bands.take(groups);
         }
-        self.words.iter_mut().for_each(|by_group| by_group.resize(groups, 0));
-        self.values(self.rows)
+        let reached = unpack::are_nonzero(&self.words, self.rows);
+        self.reached = reached.count_set_bits();
+        reached
     }
 
-    /// Forgets all groups but these, which ascend.
+    /// Forgets all groups but these. They ascend, and all that were [reached](Totals::reached) are among them.
     pub fn retain(&mut self, groups: &[u32]) {
-        for by_group in self.words.iter_mut().filter(|by_group| by_group.len() > groups.len()) {
-            *by_group = lanes::take(by_group, groups, 0).into();
+        let (mut wanted, is_telling) = (vec![], |count: &Lane| *count != self.rows || self.reached < groups.len());
+        for (form, _) in self.aggregates.iter().flatten() {
+            let own = match *form {
+                Form::Count(lane) | Form::Extreme { lane, .. } => vec![Some(lane)],
+                Form::Sum { low, coarse, high, count, ref places, .. } => {
+                    let places = if let Places::Greatest(lane) = places { Some(*lane) } else { None };
+                    vec![Some(low), coarse.map(|own| own.0), high, Some(count).filter(is_telling), places]
+                }
+            };
+            for lane in own.into_iter().flatten() {
+                wanted.extend((!wanted.contains(&lane)).then_some(lane));
+            }
         }
+        let values = unpack::unpack(&std::mem::take(&mut self.words), &wanted, groups);
+        (self.values, self.reached) = (wanted.into_iter().zip(values).collect(), groups.len());
     }
 
-    fn values(&self, Lane { word, shift, bits }: Lane) -> ScalarBuffer<i64> {
-        // All lanes below come to less than half a unit of this one, so rounding returns what they borrowed.
-        let (half, above) = (((1_u64 << shift) >> 1) as i64, i64::BITS - shift - bits);
-        lanes::map(&self.words[word], move |word| word.wrapping_add(half) << above >> (i64::BITS - bits))
+    fn digits(&self, lane: Lane) -> Option<Digits> {
+        self.values.iter().find(|(own, _)| *own == lane).map(|(_, digits)| digits.clone())
+    }
+
+    fn values(&self, lane: Lane) -> ScalarBuffer<i64> {
+        let Some(Digits::Narrow { values, .. }) = self.digits(lane) else {
+            unreachable!("its aggregate has retained it")
+        };
+        values
     }
 
     /// By group, an aggregate that it [has](Totals::has).
     pub fn result(&self, aggregate: usize) -> Result<Vector> {
         let (form, ty) = self.aggregates[aggregate].as_ref().expect("it has the aggregate");
+        let (len, digits_of) = (self.reached, |lane| self.digits(lane).expect("its aggregate has retained it"));
         let (number, present) = match *form {
-            Form::Count(lane) => return Vector::narrow(self.values(lane), Type::Int8, None).cast(*ty),
+            Form::Count(lane) => return Number::fixed(digits_of(lane), 0).into_vector(Type::Int8, len, None).cast(*ty),
             Form::Sum { low, coarse, high, count, scale, ref places } => {
                 let digits = match coarse {
-                    None => Digits::from_narrow(self.values(low)),
+                    None => digits_of(low),
                     Some((coarse, bits)) => Digits::from_wide(lanes::map_pairs(
                         &self.values(low),
                         &self.values(coarse),
@@ -352,9 +379,9 @@ impl Totals {
                 });
                 let places = match *places {
                     Places::Always(places) => Digits::Constant(places.into()),
-                    Places::Greatest(lane) => Digits::from_narrow(self.values(lane)),
+                    Places::Greatest(lane) => digits_of(lane),
                 };
-                (Number { digits, scale, places }, self.values(count))
+                (Number { digits, scale, places }, count)
             }
             Form::Extreme { lane, origin, sign, scale, places } => {
                 let distances = self.values(lane);
@@ -366,20 +393,21 @@ impl Totals {
                         (part(&|own| sign * own.div_euclid(PLACES_RADIX)), part(&|own| own.rem_euclid(PLACES_RADIX)))
                     }
                 };
-                (Number { digits, scale, places }, distances)
+                (Number { digits, scale, places }, lane)
             }
         };
-        let nulls = Some(NullBuffer::new(lanes::test(&present, |own| own != 0))).filter(|own| own.null_count() > 0);
+        let has_nulls = self.digits(present).is_some_and(|own| own.range().0 == 0);
+        let nulls = has_nulls.then(|| NullBuffer::new(lanes::test(&self.values(present), |own| own != 0)));
         // The cast to the result's type is what checks its range.
         let unchecked = match *ty {
-            Type::Bool => return Ok(Vector::booleans(number.digits.equal(&Digits::Constant(1), present.len()), nulls)),
+            Type::Bool => return Ok(Vector::booleans(number.digits.equal(&Digits::Constant(1), len), nulls)),
             _ if number.places.range().1 > number.scale.into() => {
-                return padded(number, present.len(), nulls).cast(*ty);
+                return padded(number, len, nulls).cast(*ty);
             }
             ty if ty.is_number() && ty != Type::Numeric => Type::decimal(None, number.scale),
             ty => ty,
         };
-        number.into_vector(unchecked, present.len(), nulls).cast(*ty)
+        number.into_vector(unchecked, len, nulls).cast(*ty)
     }
 }
 

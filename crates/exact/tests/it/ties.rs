@@ -171,7 +171,7 @@ fn check_kernel(aggregate: &Aggregate, table: &[Vector], codes: &[u32], ties: Ti
             start as usize + codes.len()
         });
     }
-    let sure = Vec::from_iter(totals.rows(codes.len()).iter().zip(0..).filter(|own| *own.0 > 0).map(|own| own.1));
+    let sure = exact::lanes::set_places(&totals.reached(codes.len()));
     if totals.has(0) && !sure.is_empty() {
         totals.retain(&sure);
         let input = |column: Column| table[column.id as usize].take(codes).take(&sure);

@@ -110,9 +110,11 @@ impl Rewriter<'_> {
     }
 
     fn row_by_row(&self, plan: &Plan, input: &Plan, aggregates: &[(Column, Aggregate)]) -> Result<Option<Opened>> {
-        let is_sum = |own: &Aggregate| matches!(own.fold, Fold::Sum | Fold::Count) && !own.distinct && own.ty.is_number();
+        let is_sum =
+            |own: &Aggregate| matches!(own.fold, Fold::Sum | Fold::Count) && !own.distinct && own.ty.is_number();
         // A sum that is given fewer digits than its type would have may fail as a whole, and in none of its rows.
-        let has_room = |own: &Aggregate| Aggregate::new(own.fold, own.argument.clone(), false).is_ok_and(|it| it.ty == own.ty);
+        let has_room =
+            |own: &Aggregate| Aggregate::new(own.fold, own.argument.clone(), false).is_ok_and(|it| it.ty == own.ty);
         if aggregates.is_empty() || !aggregates.iter().all(|(_, own)| is_sum(own) && has_room(own)) {
             return Ok(None);
         }
@@ -124,12 +126,12 @@ impl Rewriter<'_> {
 
     /// Whether a join would cost each of so many rows no more than a look-up in a smaller table.
     fn is_look_up(&self, join: &Plan, side: usize, on: &[Expr], rows: f64) -> bool {
-        let [own, other] = [side, 1 - side].map(|side| self.rows(join.inputs()[side]));
-        let is_equality = |condition: &Expr| matches!(condition, Expr::Call { function: Function::Equal, .. });
-        !on.is_empty()
-            && on.iter().all(is_equality)
-            && self.rows(join) <= 2.0 * own.max(other)
+        let is_equality = |own: &&Expr| matches!(own, Expr::Call { function: Function::Equal, .. });
+        let (sides, keys) = (join.inputs(), Vec::from_iter(on.iter().filter(is_equality).cloned()));
+        let (own, other) = (self.rows(sides[side]), self.rows(sides[1 - side]));
+        !keys.is_empty()
             && other * self.cut.thresholds.shrink(ROWS_A_PARTNER_MIN) as f64 <= rows
+            && self.rows(&sides[0].clone().join(JoinKind::Inner, sides[1].clone(), keys)) <= 2.0 * own.max(other)
     }
 
     fn rows(&self, plan: &Plan) -> f64 {
@@ -156,7 +158,8 @@ fn is_linear(expr: &Expr, linear: &Columns) -> bool {
         Expr::Call { function, args, .. } => match (function, &args[..]) {
             (Function::Negate | Function::Cast, [a]) => is_ring_operation(expr) && is_linear(a, linear),
             (Function::Multiply, [a, b]) => {
-                is_ring_operation(expr) && ((is_free(a) && is_linear(b, linear)) || (is_free(b) && is_linear(a, linear)))
+                is_ring_operation(expr)
+                    && ((is_free(a) && is_linear(b, linear)) || (is_free(b) && is_linear(a, linear)))
             }
             // Its zero must show no more places than a sum that it would be added to.
             (Function::Coalesce, [a, b]) => is_linear(a, linear) && is_nothing(b) && expr.ty() != Type::Numeric,

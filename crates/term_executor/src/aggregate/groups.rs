@@ -77,9 +77,13 @@ impl Groups {
     pub fn keys_of(&self, groups: &[u32]) -> Table {
         let constant = |(key, one): &(_, Vector)| (*key, Vector::constant(one.value(0), one.ty, groups.len()));
         let mut table = Table::flat(groups.len(), self.constants.columns.iter().map(constant));
+        if let ([only], true) = (&self.factors[..], self.slots.are_keys()) {
+            only.attach_to(&mut table, groups, i64::from);
+            return table;
+        }
         let (slots, mut radix) = (self.slots.of(groups), 1);
         for factor in &self.factors {
-            factor.attach_to(&mut table, &digits(&slots, radix, factor.digit.count));
+            factor.attach_to(&mut table, &slots, digit(radix, factor.digit.count));
             radix *= factor.digit.count;
         }
         table
@@ -87,13 +91,13 @@ impl Groups {
 }
 
 /// `slot / radix % count`. Floats divide in vectors, and a half keeps the rounding of so small a number from showing.
-fn digits(slots: &[u64], radix: u64, count: u64) -> arrow::buffer::ScalarBuffer<i64> {
+fn digit(radix: u64, count: u64) -> impl Fn(u64) -> i64 + Copy {
     // The low bits of this float count in ones.
     const BASE: f64 = (1_u64 << 52) as f64;
     let (count, by_radix, by_count) = (count as f64, (radix as f64).recip(), (count as f64).recip());
-    lanes::map(slots, move |slot| {
+    move |slot| {
         let number = ((f64::from_bits(BASE.to_bits() | slot) - BASE + 0.5) * by_radix).floor();
         let digit = number - ((number + 0.5) * by_count).floor() * count;
         ((digit + BASE).to_bits() ^ BASE.to_bits()) as i64
-    })
+    }
 }

@@ -4,6 +4,8 @@
 //! compute, go through the frame's steps a chunk at a time, in exact arithmetic. Only those can raise an error.
 
 use exact::{Accumulator, Aggregate, Result, Ties, Totals, Vector, lanes};
+use itertools::Itertools;
+use keys::slots::Slots;
 
 use super::groups::Groups;
 use crate::context::Context;
@@ -28,12 +30,13 @@ pub fn add_up(
     context: &mut Context,
 ) -> Result<(Vec<u32>, Vec<Vector>)> {
     context.claim(groups.slots.count(), 1)?;
-    let mut exact = Exact { aggregates, accumulators: aggregates.iter().map(|_| None).collect(), reached: vec![] };
+    let (mut doubts, mut rest) = (Exact::new(aggregates), Exact::new(aggregates));
     let mut totals = None;
     if let Some((own, doubtful)) = add_by_kernel(&frame, groups, aggregates, context)? {
         context.trace.doubtful_terms += doubtful.count as u64;
         if doubtful.count > 0 {
-            exact.add(frame.only(doubtful), groups, |aggregate| own.has(aggregate), context)?;
+            doubts.few = Some(Slots::numbered(1 << u32::BITS, None, doubtful.count));
+            doubts.add(frame.only(doubtful), groups, |aggregate| own.has(aggregate), context)?;
         }
         totals = Some(own);
     }
@@ -42,31 +45,50 @@ pub fn add_up(
     context.trace.compiled_aggregates += (aggregates.len() - left) as u64;
     context.trace.general_aggregates += left as u64;
     if totals.is_none() || left > 0 {
-        exact.add(frame, groups, is_left, context)?;
+        rest.add(frame, groups, is_left, context)?;
     }
 
-    let count = groups.slots.count();
-    exact.reached.resize(count, false);
-    let mut reached = lanes::test(&exact.reached, |reached| reached);
-    totals.iter_mut().for_each(|totals| reached = &reached | &lanes::test(&totals.rows(count), |rows| rows != 0));
+    let (count, doubted) = (groups.slots.count(), doubts.groups());
+    let mut reached = match &mut totals {
+        Some(totals) => totals.reached(count),
+        None => {
+            rest.reached.resize(count, false);
+            lanes::test(&rest.reached, |reached| reached)
+        }
+    };
+    if !doubted.is_empty() {
+        reached = &reached | &lanes::set_only(&Vec::from_iter(doubted.iter().copied().sorted()), count);
+    }
     let used = lanes::set_places(&reached);
     totals.iter_mut().for_each(|totals| totals.retain(&used));
+    let places = Vec::from_iter(doubted.iter().map(|group| used.partition_point(|own| own < group) as u32));
 
-    let result = |(place, accumulator): (usize, Option<Accumulator>)| {
+    let result = |(place, (rest, doubts)): (usize, (Option<Accumulator>, Option<Accumulator>))| {
         let aggregate = aggregates[place];
-        let compiled = totals.as_ref().filter(|totals| totals.has(place) && !used.is_empty());
-        let compiled = compiled.map(|totals| totals.result(place)).transpose()?;
-        let exact = accumulator.map(|mut all| all.select(&used, count).take(used.len())).transpose()?;
-        let (Some(compiled), Some(exact)) = (&compiled, &exact) else {
-            return Ok(compiled.or(exact).unwrap_or_else(|| Vector::from_values(&[], aggregate.ty)));
+        let compiled = match (totals.as_ref().filter(|totals| totals.has(place)), rest) {
+            (Some(totals), _) if !used.is_empty() => totals.result(place)?,
+            (_, Some(mut all)) => return all.select(&used, count).take(used.len()),
+            _ => return Ok(Vector::from_values(&[], aggregate.ty)),
         };
+        let Some(mut doubts) = doubts else { return Ok(compiled) };
         let mut both = Accumulator::new(&aggregate.merge(exact::Expr::null(aggregate.ty)));
-        let all = Vec::from_iter(0..used.len() as u32);
-        [compiled, exact].into_iter().try_for_each(|part| both.update(part, &all, all.len()))?;
-        both.take(all.len())
+        let all = Vec::from_iter(0..places.len() as u32);
+        [compiled.take(&places), doubts.take(all.len())?]
+            .iter()
+            .try_for_each(|own| both.update(own, &all, all.len()))?;
+        Ok(with_values(compiled, &places, both.take(all.len())?))
     };
-    let results = exact.accumulators.into_iter().enumerate().map(result).collect::<Result<_>>()?;
+    let both = rest.accumulators.into_iter().zip(doubts.accumulators);
+    let results = both.enumerate().map(result).collect::<Result<_>>()?;
     Ok((used, results))
+}
+
+/// A vector with other values at some places.
+fn with_values(vector: Vector, places: &[u32], others: Vector) -> Vector {
+    let mut rows = Vec::from_iter(0..vector.len as u32);
+    places.iter().zip(vector.len as u32..).for_each(|(place, row)| rows[*place as usize] = row);
+    let ty = vector.ty;
+    Vector::concat(&[vector, others], ty).take(&rows)
 }
 
 /// Also gives the doubtful rows. None if floats cannot do the frame's steps.
@@ -122,9 +144,21 @@ struct Exact<'a> {
     accumulators: Vec<Option<Accumulator>>,
     /// By group.
     reached: Vec<bool>,
+    /// If it has few of the rows, it numbers their groups for itself, so that it costs nothing for the others.
+    few: Option<Slots>,
 }
 
-impl Exact<'_> {
+impl<'a> Exact<'a> {
+    fn new(aggregates: &'a [&'a Aggregate]) -> Exact<'a> {
+        Exact { aggregates, accumulators: aggregates.iter().map(|_| None).collect(), reached: vec![], few: None }
+    }
+
+    /// Those that it has numbered for itself, in the order of its numbers.
+    fn groups(&self) -> Vec<u32> {
+        let own = self.few.iter().map(|few| few.of(&Vec::from_iter(0..few.count() as u32)));
+        own.flat_map(|groups| Vec::from_iter(groups.iter().map(|group| *group as u32))).collect()
+    }
+
     /// Adds a frame's rows to some of the aggregates.
     fn add(
         &mut self,
@@ -136,8 +170,11 @@ impl Exact<'_> {
         let (digits, mut ids) = (groups.digits(), vec![]);
         Scan::new(frame, context.thresholds()).for_each(context, |chunk, context| {
             let before = groups.slots.count();
-            let count = groups.slots.number(&chunk.mixed(&digits), &mut ids);
+            let mut count = groups.slots.number(&chunk.mixed(&digits), &mut ids);
             context.claim(count - before, 1 + self.aggregates.len())?;
+            if let Some(few) = &mut self.few {
+                count = few.number(&lanes::map(&ids, u64::from), &mut ids);
+            }
             let runs = Runs::of_codes_if_long(&ids, RUN_ROWS_MIN);
             self.reached.resize(count, false);
             runs.as_ref().map_or(&ids[..], |runs| &runs.codes).iter().for_each(|id| self.reached[*id as usize] = true);

@@ -76,8 +76,12 @@ impl<'a> Unrolling<'a> {
             Fold::Min | Fold::Max => !own.ty.has_synonyms(),
         };
         let suits = aggregation.parts_are_rows() && aggregation.aggregates.iter().all(is_combined);
-        (suits && aggregation.keys.is_disjoint(&varying))
-            .then(|| Unrolling { aggregation, steps, sink: sink.into(), has_yielded: false.into() })
+        (suits && aggregation.keys.is_disjoint(&varying)).then(|| Unrolling {
+            aggregation,
+            steps,
+            sink: sink.into(),
+            has_yielded: false.into(),
+        })
     }
 
     pub fn has_yielded(&self) -> bool {

@@ -44,14 +44,14 @@ impl Factor {
         Factor { digit, meaning: Meaning::Rows(table) }
     }
 
-    /// Gives each row of a table the columns that its number stands for.
-    pub fn attach_to(&self, table: &mut Table, numbers: &[i64]) {
+    /// Gives each row of a table the columns that its number stands for. That is what `number` makes of its slot.
+    pub fn attach_to<T: Copy>(&self, table: &mut Table, slots: &[T], number: impl Fn(T) -> i64 + Copy) {
         match self.meaning {
-            Meaning::Rows(ref rows) => table.attach(lanes::map(numbers, |number| number as u32), rows.clone()),
+            Meaning::Rows(ref rows) => table.attach(lanes::map(slots, move |slot| number(slot) as u32), rows.clone()),
             Meaning::Value(column, nullable) => {
                 let (least, last) = (self.digit.least, self.digit.count as i64 - 1 - i64::from(nullable));
-                let nulls = nullable.then(|| NullBuffer::new(lanes::test(numbers, move |number| number <= last)));
-                let values = lanes::map(numbers, move |number| least + number.min(last));
+                let nulls = nullable.then(|| NullBuffer::new(lanes::test(slots, move |slot| number(slot) <= last)));
+                let values = lanes::map(slots, move |slot| least + number(slot).min(last));
                 let integers = Integers { values, nulls: nulls.filter(|nulls| nulls.null_count() > 0) };
                 table.columns.push((column, integers.into_vector(column.ty, (least, least + last))));
             }
@@ -64,7 +64,7 @@ impl Factor {
             return table.clone();
         }
         let mut table = Table { distinct: true, ..Table::new(self.digit.count as usize) };
-        self.attach_to(&mut table, &Vec::from_iter(0..self.digit.count as i64));
+        self.attach_to(&mut table, &Vec::from_iter(0..self.digit.count as i64), |same| same);
         table
     }
 }

@@ -76,7 +76,13 @@ impl<'a> Join<'a> {
     }
 
     /// Joins a frame of the left side. If its rows have a few candidates each, `unrolling` may take them in place of `sink`.
-    pub fn apply(&self, mut left: Frame, unrolling: Option<&Unrolling>, context: &mut Context, sink: Sink) -> Result<()> {
+    pub fn apply(
+        &self,
+        mut left: Frame,
+        unrolling: Option<&Unrolling>,
+        context: &mut Context,
+        sink: Sink,
+    ) -> Result<()> {
         let keys: Vec<_> = self.keys.iter().map(|key| left.bind(&key.left, context)).collect();
         let drops_unmatched = matches!(self.kind, JoinKind::Inner | JoinKind::Semi);
         if drops_unmatched {

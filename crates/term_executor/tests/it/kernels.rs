@@ -234,9 +234,32 @@ impl Maker {
                 false => plan.extend(self.fresh.column(value.ty()), value),
             };
         }
+        let keys = plan.columns();
+        self.aggregate(plan, keys)
+    }
+
+    /// A join with bands under an aggregate whose groups do not depend on those.
+    fn banded(&mut self) -> Plan {
+        let columns = TERMS.iter().map(|ty| self.fresh.column(*ty)).enumerate().collect();
+        let terms = Plan::Scan { source: Source::Terms(0), columns };
+        self.columns = terms.columns();
+        let (keys, mut plan) = (terms.columns(), self.join(terms));
+        for _ in 0..self.rng.random_range(0..4) {
+            self.columns = plan.columns();
+            let value = if self.rng.random_bool(0.2) { self.text() } else { self.number(2) };
+            plan = match self.rng.random() {
+                true => plan.filter(vec![self.condition(1)]),
+                false => plan.extend(self.fresh.column(value.ty()), value),
+            };
+        }
+        self.aggregate(plan, keys)
+    }
+
+    /// By some of these keys.
+    fn aggregate(&mut self, plan: Plan, keys: Vec<Column>) -> Plan {
         self.columns = plan.columns();
         let count = self.rng.random_range(0..4);
-        let keys = self.columns.iter().copied().choose_multiple(&mut self.rng, count);
+        let keys = keys.into_iter().choose_multiple(&mut self.rng, count);
         let aggregate = |_| {
             let argument = self.number(3);
             // Which of some equal numerics is the extreme depends on the order of the rows.
@@ -412,6 +435,13 @@ fn bills_take_every_path() {
     assert!(paths.iter().all(|count| *count >= 10), "{paths:?}");
     #[cfg(target_arch = "x86_64")]
     assert!(!is_x86_feature_detected!("avx512vl") || taken(|trace| trace.terms_by_machine_code) >= 100);
+}
+
+#[test]
+fn candidates_side_by_side_agree_with_the_twin() {
+    let seeds = u64::from(ProptestConfig::default().cases) / 2;
+    let traces = (0..seeds).filter_map(|seed| check_in_pieces(seed, Maker::banded));
+    assert!(traces.filter(|trace| trace.unrolled_joins > 0).count() as u64 >= seeds / 10);
 }
 
 #[test]

@@ -39,7 +39,8 @@ fn a_subquerys_groups_are_made_once_for_all_bounds() -> Result<()> {
     star.client.execute("SET level_cache = off")?;
     let query = "SELECT k, sum(x) FROM f JOIN a USING (a) GROUP BY 1";
     star.capture(query, "UPDATE a SET k; UPDATE f SET x")?;
-    let moved = |bound: u32| format!("UPDATE a SET k = 5 WHERE a IN (SELECT a FROM f GROUP BY a HAVING sum(x) > {bound})");
+    let moved =
+        |bound: u32| format!("UPDATE a SET k = 5 WHERE a IN (SELECT a FROM f GROUP BY a HAVING sum(x) > {bound})");
     let fills = || {
         let metrics = http.get("/metrics").1;
         metrics.lines().find(|line| line.starts_with("whatif_cache_fills_total{kind=\"merge\"}")).map(String::from)
