@@ -2,10 +2,12 @@
 //!
 //! One [`Plan`] type serves from the binder to both executors. It knows nothing of SQL text, files or machines.
 
+pub mod build;
 mod check;
 mod defer;
 mod display;
 mod distinct;
+mod edits;
 mod estimate;
 mod existence;
 mod fallible;
@@ -28,6 +30,7 @@ mod traverse;
 
 pub use defer::{Lookup, defer};
 pub use distinct::without_distinct;
+pub use edits::{Edit, Edited, Edits, PRESENT, Row, over, with_parameters};
 pub use estimate::{Estimate, cycle_of, estimate_rows};
 pub use existence::condense;
 pub use fallible::SafeColumns;

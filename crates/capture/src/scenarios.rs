@@ -124,7 +124,7 @@ pub(crate) async fn lines_needed(
             let as_written = as_written.transpose().map_err(|error| error.at(name.position))?;
             let change = step.outline(as_written.as_ref().unwrap_or(&now.table)).expect("it changes a table");
             let table = named_as_in(pinned, &now);
-            lines.push(Class::of(&table, change.edit.action(), Some(&change.reads.into_iter().collect())).text);
+            lines.push(Class::of(&table, change.action(), Some(&change.reads.into_iter().collect())).text);
         }
         call.notice(match lines.iter().unique().join("; ") {
             none if none.is_empty() => format!("scenario \"{}\" changes no table that the capture reads", name.text),

@@ -3,8 +3,9 @@
 //! Columns are positions in their table, and expressions use [`crate::Table::column`]. Whether a declared class admits
 //! a change is not decided here.
 
+pub use algebra::Edit;
 use algebra::Plan;
-use exact::{Column, Expr, Value, ZoneRules};
+use exact::{Column, Value, ZoneRules};
 
 use crate::Action;
 
@@ -28,38 +29,10 @@ pub struct Change {
     pub position: u32,
 }
 
-#[derive(Clone, Debug, PartialEq)]
-pub enum Edit {
-    /// Each value is already of its column's type, with the checks of an assignment.
-    Update {
-        set: Vec<(usize, Expr)>,
-        condition: Expr,
-    },
-    Delete {
-        condition: Expr,
-    },
-    /// Whole rows, as they would be stored.
-    Insert {
-        rows: Vec<Vec<Value>>,
-    },
-}
-
-impl Edit {
-    /// What picks its rows, unless it brings them.
-    pub fn condition(&self) -> Option<&Expr> {
-        if let Edit::Update { condition, .. } | Edit::Delete { condition } = self { Some(condition) } else { None }
-    }
-
-    /// These rules, and those of the time zones that it may look up.
-    pub fn zone_rules(&self, mut rules: ZoneRules) -> ZoneRules {
-        let set = if let Edit::Update { set, .. } = self { &set[..] } else { &[] };
-        set.iter().map(|(_, value)| value).chain(self.condition()).for_each(|expr| rules.include(expr));
-        rules
-    }
-
+impl Change {
     /// What a class has to allow for it.
     pub fn action(&self) -> Action {
-        match self {
+        match &self.edit {
             Edit::Update { set, .. } => Action::setting(set.iter().map(|(position, _)| *position)),
             Edit::Delete { .. } => Action::Delete,
             Edit::Insert { .. } => Action::Insert,

@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{ColumnStatistics, Fresh, Plan};
+use algebra::{ColumnStatistics, Edited, Fresh, Plan};
 use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Type, Value};
 use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table};
 
 use crate::build::{is_null, is_true, name, not, same};
 use crate::classes::on_table;
 use crate::implied::Picked;
-use crate::valuation::{Edited, Valuation};
+use crate::valuation::Valuation;
 use crate::variables::{Holds, Variables};
 
 const ADVICE: &str = "Capture again with this line in ALLOW: ";
@@ -159,7 +159,7 @@ impl<'a> Admission<'a> {
             let Edit::Insert { rows } = &self.changes[insert].edit else { continue };
             let later: Vec<usize> = edits.iter().copied().filter(|edit| *edit > insert).collect();
             self.plan_validation(
-                Edited::values(table, rows, &mut fresh),
+                Edited::values(table.columns.iter().map(|it| it.ty), rows, &mut fresh),
                 &later,
                 &BTreeMap::new(),
                 BTreeMap::new(),
@@ -348,7 +348,7 @@ fn candidates(change: &Change, declaration: &Declaration) -> Result<Vec<usize>> 
 fn undeclared(change: &Change, message: String, declaration: &Declaration) -> Error {
     let set = assigned(&change.edit);
     let by: BTreeSet<usize> = change.reads.iter().copied().filter(|at| !set.contains(at)).collect();
-    let class = Class::of(&declaration.tables[&change.table], change.edit.action(), (!by.is_empty()).then_some(&by));
+    let class = Class::of(&declaration.tables[&change.table], change.action(), (!by.is_empty()).then_some(&by));
     Error::new(Code::UNDECLARED, message).with_hint(advice(&class.text)).at(change.position)
 }
 

@@ -28,7 +28,6 @@
 mod admit;
 mod axis;
 mod bracket;
-mod build;
 mod classes;
 mod clustering;
 mod estimate;
@@ -58,6 +57,7 @@ mod variables;
 mod vary;
 
 pub use admit::{Admission, missing_line};
+use algebra::build;
 pub use axis::{Joint, Keeper, Points};
 pub use classes::{Classes, Line};
 pub use clustering::Clustering;

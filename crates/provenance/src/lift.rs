@@ -7,15 +7,13 @@
 //! A deleted partner then has to leave its row padded with NULLs, not gone. That is right only if it was the row's one
 //! partner, so where rows can be deleted, the key must be known to be unique.
 
+pub use algebra::PRESENT;
 use algebra::{Fresh, JoinKind, Plan, Sources, Vary, estimate_rows, join_keys};
 use exact::{Column, Columns, Expr, Result, Type};
 
 use crate::build::{is_null, name, not, only_if};
 use crate::classes::parameters_in;
 use crate::unique::{plain, repeated};
-
-/// Stands among a lifted [`Vary`]'s columns, as if it were a position in the table, for whether the partner is there.
-pub const PRESENT: usize = usize::MAX;
 
 /// Lifts every `Vary` that can be. `is_empty` is asked about plans that give the repeated keys. Which are asked about
 /// depends on the earlier answers, but the same question is always the same plan.

@@ -1,17 +1,13 @@
 //! What a scenario does to the variables, and how that turns a residual into an ordinary plan.
 
-use std::collections::BTreeSet;
+use algebra::{Edited, Edits, Fresh, Plan, Source, Vary, with_parameters};
+use exact::{Column, Expr, Result, Value};
+use language::{Declaration, Edit};
 
-use algebra::{Fresh, Plan, Source, Vary};
-use exact::{Column, Expr, Function, Result, Value};
-use language::{Declaration, Edit, Table};
-
-use crate::build::{choose, is_true, name, not, union};
-use crate::classes::{Line, parameters_in};
+use crate::classes::Line;
 use crate::footprint::{Access, Footprint};
-use crate::lift::PRESENT;
 use crate::resolution::Resolution;
-use crate::vary::{Row, fresh_row, over, positions};
+use crate::vary::positions;
 
 /// An admitted scenario.
 #[derive(Clone, Debug, PartialEq)]
@@ -74,29 +70,36 @@ impl<'a> Valuation<'a> {
         })
     }
 
+    /// What it does to an open plan.
+    pub fn edits(&self) -> Edits {
+        let mut all = Edits { parameters: self.parameters.clone(), ..Edits::default() };
+        let table_of = |class: &usize| &self.declaration.classes[*class].table;
+        for (index, (class, edit)) in self.edits.iter().enumerate() {
+            let Edit::Insert { rows } = edit else {
+                all.statements.push((*class, (*edit).clone()));
+                continue;
+            };
+            let (table, fresh) = (table_of(class), &mut Fresh::default());
+            let mut rows = Edited::values(self.declaration.tables[table].columns.iter().map(|it| it.ty), rows, fresh);
+            let later = self.edits[index + 1..].iter().filter(|(class, _)| table_of(class) == table);
+            later.for_each(|(_, later)| rows.edit(later, None, fresh));
+            all.inserted.entry(table.clone()).or_default().push(rows.plan.keep(rows.row.into_values().collect()));
+        }
+        all
+    }
+
     /// Fills in the plan's parameters, `Vary`s and inserted rows. Parameters beyond the declared ones stay open.
     pub(crate) fn apply(&self, plan: Plan) -> Result<Plan> {
-        let mut fresh = Fresh::after([&plan]);
-        plan.rewrite(&mut |node| self.fill(node, &mut fresh))
+        self.edits().fill(plan)
     }
 
     /// The same for the topmost operator alone.
-    pub(crate) fn fill(&self, mut node: Plan, fresh: &mut Fresh) -> Result<Plan> {
-        for expr in node.exprs_mut().into_iter().filter(|expr| !parameters_in(expr).is_empty()) {
-            *expr = self.filled(expr)?;
+    pub(crate) fn fill(&self, node: Plan, fresh: &mut Fresh) -> Result<Plan> {
+        match node {
+            Plan::Vary { .. } | Plan::Scan { source: Source::Inserted(_), .. } => self.edits(),
+            _ => Edits { parameters: self.parameters.clone(), ..Edits::default() },
         }
-        Ok(match node {
-            Plan::Vary { input, vary } => self.vary(*input, &vary, fresh),
-            Plan::Scan { source: Source::Inserted(table), columns } => {
-                self.inserted(&self.declaration.tables[&table], &columns, fresh)
-            }
-            Plan::Union { inputs, columns } => union(inputs, columns),
-            Plan::Filter { input, mut conditions } => {
-                conditions.retain(|condition| *condition != true.into());
-                input.filter(conditions)
-            }
-            other => other,
-        })
+        .fill_operator(node, fresh)
     }
 
     /// Fails if a constant of the query does, once it has the parameters' values.
@@ -107,97 +110,6 @@ impl<'a> Valuation<'a> {
 
     /// The expression with its parameters' values.
     pub(crate) fn filled(&self, expr: &Expr) -> Result<Expr> {
-        let mut filled = expr.clone();
-        filled.replace(&mut |part| match part {
-            Expr::Parameter(index, ty) => self.parameters.get(*index).map(|value| Expr::Literal(value.clone(), *ty)),
-            _ => None,
-        });
-        if parameters_in(expr).is_empty() { Ok(filled) } else { filled.simplify() }
-    }
-
-    fn vary(&self, plan: Plan, vary: &Vary, fresh: &mut Fresh) -> Plan {
-        let mut rows = Edited { plan, row: vary.before.iter().copied().collect() };
-        for (scope, edit) in self.edits_at(vary) {
-            rows.edit(edit, scope, fresh);
-        }
-        vary.after.iter().fold(rows.plan, |plan, (position, column)| plan.extend(*column, rows.row[position].into()))
-    }
-
-    /// The rows that the scenario inserts, as its later statements leave them.
-    fn inserted(&self, table: &Table, wanted: &[(usize, Column)], fresh: &mut Fresh) -> Plan {
-        let own = self.edits.iter().filter(|(class, _)| self.declaration.classes[*class].table == table.name);
-        let edits: Vec<&Edit> = own.map(|(_, edit)| *edit).collect();
-        let mut branches = vec![];
-        for (index, edit) in edits.iter().enumerate() {
-            let Edit::Insert { rows } = edit else { continue };
-            let mut rows = Edited::values(table, rows, fresh);
-            edits[index + 1..].iter().for_each(|later| rows.edit(later, None, fresh));
-            let columns = wanted.iter().map(|(position, _)| rows.row[position]).collect();
-            branches.push(rows.plan.keep(columns));
-        }
-        union(branches, wanted.iter().map(|(_, column)| *column).collect())
-    }
-}
-
-/// Rows of a table, part of the way through a scenario.
-pub(crate) struct Edited {
-    pub plan: Plan,
-    /// The columns that hold the current values.
-    pub row: Row,
-}
-
-impl Edited {
-    pub fn values(table: &Table, rows: &[Vec<Value>], fresh: &mut Fresh) -> Edited {
-        let row = fresh_row(table, &(0..table.columns.len()).collect::<BTreeSet<_>>(), fresh);
-        let literal = |(value, column): (&Value, &Column)| Expr::Literal(value.clone(), column.ty);
-        let rows = rows.iter().map(|values| values.iter().zip(row.values()).map(literal).collect()).collect();
-        Edited { plan: Plan::Values { columns: row.values().copied().collect(), rows }, row }
-    }
-
-    /// Whether a statement's condition picks the row, which it cannot if the row is not `within` reach.
-    pub fn picks(&self, condition: &Expr, within: Option<Column>) -> Expr {
-        let own = (*condition != true.into()).then(|| over(condition, &self.row));
-        Expr::all(self.row.get(&PRESENT).copied().into_iter().chain(within).map(Expr::from).chain(own))
-    }
-
-    /// Gives the picked rows new values, all computed from the old ones.
-    pub fn update(&mut self, set: &[(usize, Expr)], mut picked: Expr, fresh: &mut Fresh) {
-        if set.len() > 1 && picked != true.into() {
-            picked = name(&mut self.plan, picked, fresh).into();
-        }
-        let old = self.row.clone();
-        let mut assign = |position: usize, value: Expr| {
-            let value =
-                if picked == true.into() { value } else { choose(picked.clone(), value, old[&position].into()) };
-            let column = name(&mut self.plan, value, fresh);
-            self.row.insert(position, column);
-            column
-        };
-        // PostgreSQL computes all of a row's values before it checks any for NULL, which decides the error that it gives.
-        let mut checks = vec![];
-        for (position, value) in set {
-            match over(value, &old) {
-                Expr::Call { function: function @ Function::NotNull(_), mut args, ty } if set.len() > 1 => {
-                    let args = vec![assign(*position, args.remove(0)).into()];
-                    checks.push((*position, Expr::Call { function, args, ty }));
-                }
-                value => _ = assign(*position, value),
-            }
-        }
-        checks.into_iter().for_each(|(position, check)| _ = assign(position, check));
-    }
-
-    pub fn edit(&mut self, edit: &Edit, within: Option<Column>, fresh: &mut Fresh) {
-        match edit {
-            Edit::Update { set, condition } => self.update(set, self.picks(condition, within), fresh),
-            Edit::Delete { condition } if self.row.contains_key(&PRESENT) => {
-                self.update(&[(PRESENT, false.into())], self.picks(condition, within), fresh);
-            }
-            Edit::Delete { condition } => {
-                let survives = not(is_true(self.picks(condition, within)));
-                self.plan = self.plan.take().filter(vec![survives]);
-            }
-            Edit::Insert { .. } => {}
-        }
+        with_parameters(expr, &self.parameters)
     }
 }

@@ -1,8 +1,9 @@
 //! Marking the places in a plan where scenarios act.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
 use algebra::{Fresh, Plan, Source, Vary};
+pub use algebra::{Row, over};
 use exact::{Column, Expr, Result, Type};
 use itertools::Itertools;
 use language::{Action, Class, Declaration, Table};
@@ -12,19 +13,6 @@ use crate::classes::{Classes, Line, inserting, on_table};
 use crate::footprint::{Access, Footprint};
 use crate::lift::PRESENT;
 use crate::resolution::Resolution;
-
-/// A table's columns in a plan, by position.
-pub type Row = BTreeMap<usize, Column>;
-
-/// An expression over a table's positions, as one over the row's columns.
-pub fn over(expr: &Expr, row: &Row) -> Expr {
-    let mut expr = expr.clone();
-    expr.replace(&mut |part| match part {
-        Expr::Column(column) => Some(row[&(column.id as usize)].into()),
-        _ => None,
-    });
-    expr
-}
 
 pub fn positions(expr: &Expr) -> impl Iterator<Item = usize> + use<> {
     expr.columns().into_iter().map(|column| column.id as usize)

@@ -3,18 +3,17 @@
 //! So an optimised build of it takes a fraction of the program's, and a profile shows only the evaluator. It leaves out all
 //! that a node adds: stages, validation queries, and levels that are made on demand.
 
-mod runner;
-
 use std::sync::Arc;
 
-use algebra::{Statistics, Thresholds};
+use algebra::{Edits, Plan, Source, Statistics, Thresholds};
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use futures::FutureExt;
+use circuit::{Circuit, Report};
 use language::{Binder, Command, Declaration};
-use provenance::{Admission, CostContext, Evaluation, Polynomials, Rows, Variables};
+use provenance::{Admission, Polynomials, Valuation, Variables};
+use term_executor::{Batch, Inputs, Limits, Outcome, Part, Terms};
 
-use crate::runner::Runner;
+const LIMITS: Limits = Limits { memory_bytes: usize::MAX, thresholds: Thresholds::FULL };
 
 /// A file of terms, and where it has its table's columns if it has others too.
 pub type Segment = (Bytes, Option<Arc<[usize]>>);
@@ -26,33 +25,60 @@ pub struct Replay {
     declaration: Declaration,
     variables: Variables,
     polynomials: Polynomials,
-    context: CostContext,
-    runner: Runner,
+    terms: Inputs,
+}
+
+/// A scenario, and the residual of the committed level that serves it.
+pub struct Question<'a> {
+    replay: &'a Replay,
+    open: &'a Plan,
+    edits: Edits,
 }
 
 impl Replay {
     pub fn open(recording: &[u8]) -> Result<Replay> {
-        let (declaration, variables, polynomials, tables, shards): Recording = format::decode(recording)?;
-        // As a node has them by default.
-        let context = CostContext {
-            long_scan_terms: 500_000,
-            merge_limit_terms: 400_000,
-            partitions: shards.into(),
-            thresholds: Thresholds::FULL,
+        let (declaration, variables, polynomials, tables, _): Recording = format::decode(recording)?;
+        let open = |(bytes, positions): Segment| Ok(Part::Terms(Terms::open(bytes)?.select(positions)));
+        let input = |(id, (_, segments)): (u32, (_, Vec<Segment>))| {
+            Ok((Source::Terms(id), segments.into_iter().map(open).collect::<Result<_>>()?))
         };
-        Ok(Replay { declaration, variables, polynomials, context, runner: Runner::new(tables)? })
+        let terms = (0..).zip(tables).map(input).collect::<Result<_>>()?;
+        Ok(Replay { declaration, variables, polynomials, terms })
     }
 
-    /// All the capture's rows under the statements of a `WHAT IF`, and how they were found.
-    pub fn answer(&mut self, statements: &str) -> Result<(Rows, Evaluation)> {
+    /// For the statements of a `WHAT IF`.
+    pub fn question(&self, statements: &str) -> Result<Question<'_>> {
         let parsed = language::parse(&format!("WHAT IF ({statements}) SELECT"))?;
         let [language::Statement { command: Command::Select { what_if: Some(what_if), .. }, .. }] = &parsed[..] else {
             bail!("these are not the statements of a scenario")
         };
         let scenario = Binder::new(&self.declaration.tables, &[]).scenario(what_if, &self.declaration)?;
         let admission = Admission::new(&scenario, &self.declaration, &self.variables)?;
-        let evaluating = self.polynomials.evaluate(admission.presumed(), self.context, &mut self.runner);
-        let evaluation = evaluating.now_or_never().expect("the runner never waits")?;
-        Ok((self.runner.rows(&evaluation.plan)?, evaluation))
+        let valuation = admission.presumed();
+        Ok(Question { replay: self, open: self.polynomials.residual_for(valuation), edits: valuation.edits() })
+    }
+}
+
+impl Question<'_> {
+    pub fn open(&self) -> &Plan {
+        self.open
+    }
+
+    /// All the capture's rows, as a node without a circuit finds them.
+    pub fn scan(&self) -> Result<Batch> {
+        let plan = algebra::without_aliases(self.edits.fill(self.open.clone())?);
+        match term_executor::run(&plan, &self.replay.terms, LIMITS)? {
+            Outcome::Answered(answer) => Ok(answer.batch),
+            Outcome::Declined(_) => bail!("the scan needs the table executor"),
+        }
+    }
+
+    pub fn build(&self) -> Result<Circuit> {
+        let baseline = Valuation::baseline(&self.replay.declaration);
+        Ok(Circuit::build(self.open, baseline.parameters(), &self.replay.terms, LIMITS)?)
+    }
+
+    pub fn answer(&self, circuit: &Circuit) -> Result<(Batch, Report)> {
+        Ok(circuit.answer(&self.edits, &self.replay.terms, LIMITS)?)
     }
 }

@@ -49,7 +49,7 @@ pub struct Remainder {
 #[derive(Clone)]
 pub struct Computed {
     pub(crate) frames: Arc<[Frame]>,
-    columns: Arc<[Column]>,
+    pub(crate) columns: Arc<[Column]>,
 }
 
 impl fmt::Debug for Computed {

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use exact::{Mask, TILE_ROWS};
+use itertools::Itertools;
 
 pub const STRIP_ROWS: usize = u32::BITS as usize;
 
@@ -63,6 +64,45 @@ impl RowSet {
             strips[at].mask = strips[at].mask & u32::MAX << (rows.start % STRIP_ROWS) | earlier;
         }
         strips.into()
+    }
+
+    /// Of rows that ascend, and may repeat.
+    pub fn of_rows(rows: impl IntoIterator<Item = u32>) -> RowSet {
+        let mut strips: Vec<Strip> = vec![];
+        for row in rows {
+            let (start, mask) = (row / u32::BITS * u32::BITS, 1 << (row % u32::BITS));
+            match strips.last_mut() {
+                Some(last) if last.start == start => last.mask |= mask,
+                _ => strips.push(Strip { start, mask }),
+            }
+        }
+        strips.into()
+    }
+
+    pub fn rows(&self) -> Vec<u32> {
+        rows(&self.strips)
+    }
+
+    /// The rows that are in either.
+    pub fn or(&self, other: &RowSet) -> RowSet {
+        if self.count == 0 { other.clone() } else { self.combined(other, |own, other| own | other) }
+    }
+
+    pub fn without(&self, other: &RowSet) -> RowSet {
+        self.combined(other, |own, other| own & !other)
+    }
+
+    fn combined(&self, other: &RowSet, masks: impl Fn(u32, u32) -> u32) -> RowSet {
+        if other.count == 0 {
+            return self.clone();
+        }
+        let pairs = self.strips.iter().merge_join_by(other.strips.iter(), |a, b| a.start.cmp(&b.start));
+        let strips = pairs.map(|pair| {
+            let start = pair.clone().into_left().start;
+            let (own, other) = pair.map_any(|own| own.mask, |other| other.mask).or(0, 0);
+            Strip { start, mask: masks(own, other) }
+        });
+        Vec::from_iter(strips.filter(|strip| strip.mask != 0)).into()
     }
 
     /// The strips that end after a row.

@@ -14,7 +14,7 @@
 //! These are the conditional tables of Imieliński and Lipski, whose possible worlds are the points. Statements that differ
 //! in their values, and not only in their conditions, have their outcomes listed (`listing`).
 
-use algebra::{JoinKind, Plan, Vary, prune};
+use algebra::{Edited, JoinKind, Plan, Vary, prune};
 use exact::{Aggregate, Column, Columns, Expr, Fold, Function, Result, Type, Value};
 use itertools::Itertools;
 use language::Edit;
@@ -22,7 +22,6 @@ use language::Edit;
 use super::cost::Candidate;
 use super::{Family, exprs_of, is_fixed, varies};
 use crate::build::{conjuncts, is_null, is_true, name, same};
-use crate::valuation::Edited;
 
 /// So many open conditions are tested, at two outcomes each, before their outcomes are listed; and so many if that fails.
 const TESTED: std::ops::RangeInclusive<usize> = 1..=4;

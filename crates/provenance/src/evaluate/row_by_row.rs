@@ -2,7 +2,7 @@
 //!
 //! A change of the input passes through them. One in which a statement acts, or a parameter, also changes the rows that it picks.
 
-use algebra::{Plan, Vary};
+use algebra::{Edited, Plan, Vary};
 use exact::{Column, Expr, Function, Result, Value};
 use itertools::Itertools;
 use language::Edit;
@@ -12,7 +12,6 @@ use super::change::{Change, Delta};
 use super::graph::Node;
 use crate::build::{conjuncts, not, same, union};
 use crate::lift::PRESENT;
-use crate::valuation::Edited;
 use crate::vary::over;
 
 impl Evaluator<'_> {

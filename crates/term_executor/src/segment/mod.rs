@@ -28,7 +28,7 @@ pub use encoder::{Encoder, Layout};
 use format::StoredTable;
 pub use load_order::LoadOrdered;
 pub use on_disk::{Piece, TermFile};
-pub use packed::{BLOCK_ROWS, Packed, Slopes};
+pub use packed::{BLOCK_ROWS, Packed, Slopes, pack_codes};
 pub use prefetch::prefetch;
 pub use reading::Unpacked;
 use stretches::Stretches;
@@ -101,6 +101,11 @@ impl Terms {
         self.segment.terms.rows - self.mask.len() as usize
     }
 
+    /// With the masked terms, which keep their places.
+    pub fn places(&self) -> usize {
+        self.segment.terms.rows
+    }
+
     /// Of the stored columns.
     pub fn types(&self) -> &[Type] {
         &self.segment.types
@@ -162,7 +167,7 @@ impl Terms {
     }
 
     /// The columns at these positions, under these names.
-    pub(crate) fn frame(&self, columns: &[(usize, Column)]) -> Result<Frame> {
+    pub fn frame(&self, columns: &[(usize, Column)]) -> Result<Frame> {
         let (columns, numbers): (Vec<_>, Vec<_>) = columns.iter().copied().partition(|(at, _)| self.is_stored(*at));
         let columns: Vec<_> = columns.iter().map(|(position, column)| (self.stored(*position), *column)).collect();
         let (pieces, loaded_bytes) = self.segment.pieces(&Vec::from_iter(columns.iter().map(|own| own.0)))?;

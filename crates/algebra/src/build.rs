@@ -1,7 +1,8 @@
 //! Small expressions and plans whose types are known to fit.
 
-use algebra::{Fresh, JoinKind, Plan};
 use exact::{Column, Expr, Function, Type};
+
+use crate::{Fresh, JoinKind, Plan};
 
 fn test(function: Function, args: Vec<Expr>) -> Expr {
     Expr::Call { function, args, ty: Type::Bool }

@@ -1,0 +1,85 @@
+//! Circuits: find the structure once, and recompute only what differs.
+//!
+//! A circuit is an [open](algebra::Edits) plan cut into *nodes*, each with its rows at the baseline. Those rows have numbers,
+//! which a scenario leaves as they are: a row may get other values or go, and new rows are a *tail*. Between the nodes lie
+//! *passes*, which work row by row and store nothing.
+//!
+//! ```text
+//! terms ── Vary, probe(prices), round(…) ──→ groups by customer ── probe(plans), least(…) ──→ groups by region
+//!             ↑                                                       ↑
+//! prices ── Vary ──→ rows                             plans ── Vary ──→ rows
+//! ```
+//!
+//! A scenario takes the nodes in order. For each pass it finds the columns that it alters (`altered`), marks the rows of the source
+//! that may give something else (`marks`), and runs just those. The node is patched, and only rows that really differ count as changed.
+//!
+//! | Node | Keeps, beside its rows | Module |
+//! |---|---|---|
+//! | stored terms | nothing: they are lent for each call | `node` |
+//! | a side of a join, a window's input | where each row came from | `rows` |
+//! | an aggregate | each source row's group, and counts that let rows be taken out | `groups`, `totals` |
+//! | a window | its order and partitions | `window` |
+//! | the first rows in an order | the order of all | `first` |
+//! | anything else | nothing: it is run whole if an input has changed | `scene` |
+//!
+//! A pass also keeps each source row's partner in a join (`link`). The term executor does all the computing, so a pass is a small
+//! plan over frames, in which kept numbers stand for the keys that a scenario has not altered.
+//!
+//! # Errors
+//!
+//! A circuit exists only if its baseline raises no error, and every row that may differ is computed anew. So no error of a scenario is
+//! missed. One that is raised may be of a row that the plan would have spared, and has to be confirmed by the plan itself.
+
+mod altered;
+mod first;
+mod groups;
+mod link;
+mod marks;
+mod node;
+mod pass;
+mod report;
+mod rows;
+mod scene;
+mod totals;
+mod values;
+mod window;
+mod wire;
+
+use algebra::{Edits, Fresh, Plan};
+use exact::{Result, Value};
+use term_executor::{Batch, Inputs, Limits};
+
+use self::node::Node;
+pub use self::report::{Report, Work};
+use self::scene::Scene;
+
+/// Immutable, so any number of scenarios may use it at once.
+pub struct Circuit {
+    /// Each reads only earlier ones.
+    nodes: Vec<Node>,
+    /// What is left of the plan above them. It picks, sorts and computes the columns of the result.
+    result: Plan,
+    baseline: Edits,
+    /// Beyond all the columns that it uses.
+    fresh: Fresh,
+}
+
+impl Circuit {
+    /// For an open plan whose baseline has these values of the parameters. It fails if the plan does there, or does not fit.
+    pub fn build(open: &Plan, parameters: &[Value], leaves: &Inputs, limits: Limits) -> Result<Circuit> {
+        wire::build(open, Edits { parameters: parameters.to_vec(), ..Edits::default() }, leaves, limits)
+    }
+
+    /// The rows of [`Edits::fill`]. The stored terms among the `leaves` must be those that it was built from, in the same order.
+    /// Rows in memory may be any.
+    pub fn answer(&self, edits: &Edits, leaves: &Inputs, limits: Limits) -> Result<(Batch, Report)> {
+        let mut scene = Scene::new(&self.nodes, (&self.baseline, edits), leaves, self.fresh.clone(), limits);
+        (0..self.nodes.len()).try_for_each(|id| scene.patch(id))?;
+        scene.finish(&self.result)
+    }
+
+    /// About how much memory it holds.
+    pub fn size_bytes(&self) -> usize {
+        self.nodes.iter().map(Node::size_bytes).sum()
+    }
+}

@@ -1,0 +1,164 @@
+//! Each source row's one partner in a join, found once.
+//!
+//! While a scenario leaves the keys of both sides alone, the right side is a dimension of the source, and nothing is looked up.
+
+use std::sync::Arc;
+
+use algebra::JoinKind;
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use exact::{Column, Columns, Type, Vector, lanes};
+use keys::ranks::ABSENT;
+use term_executor::factored::{Codes, Frame, RowSet, Runs, StoredColumn, Table, numbers, rows_with};
+
+use crate::node::Node;
+use crate::pass::Probe;
+use crate::scene::{Scene, View};
+use crate::values::{ascending, bits_of};
+
+/// Partners that stay the same for so many rows on average are kept as runs.
+const RUN_ROWS_MIN: usize = 16;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Link {
+    /// The name of whether a row has a partner.
+    pub found: Column,
+    /// Whether all have, at the baseline.
+    pub is_total: bool,
+    parts: Arc<[Partners]>,
+}
+
+/// Those of one part of the source.
+struct Partners {
+    codes: Codes,
+    /// By code, a row of the right side or `ABSENT`. None if the codes are those rows.
+    rows: Option<ScalarBuffer<u32>>,
+}
+
+impl Link {
+    /// From the partner of each of the source's rows, among so many.
+    pub fn new(partners: &[u32], from: &Node, right_rows: usize, scene: &mut Scene) -> Link {
+        let part = |part: &crate::node::Part| {
+            let own = &partners[part.first as usize..][..part.rows()];
+            if let Some(runs) = Runs::of_codes_if_long(own, RUN_ROWS_MIN) {
+                return Partners { codes: Runs::numbered(runs.ends).into(), rows: Some(runs.codes) };
+            }
+            let used = ascending(lanes::map(own, move |row| row.min(right_rows as u32)).to_vec(), right_rows + 1);
+            if used.last().is_none_or(|last| (*last as usize) < right_rows) && used.len() * 2 > right_rows {
+                return Partners { codes: Codes::Stored(numbers(own).values), rows: None };
+            }
+            let mut code_of = vec![0; right_rows + 1];
+            (0..).zip(&used).for_each(|(code, row)| code_of[*row as usize] = code);
+            let codes = Codes::Stored(numbers(&lanes::take(&code_of, own, code_of[right_rows])).values);
+            let rows = lanes::map(&used, move |row| if row as usize == right_rows { ABSENT } else { row });
+            Partners { codes, rows: Some(rows) }
+        };
+        let (found, is_total) = (scene.fresh.column(Type::Bool), !partners.contains(&ABSENT));
+        Link { found, is_total, parts: from.parts.iter().map(part).collect() }
+    }
+
+    /// Whether any of these columns comes through it.
+    fn is_read(&self, probe: &Probe, columns: &Columns, scene: &Scene) -> bool {
+        let right = &scene.nodes[probe.right];
+        right.columns.iter().chain([&right.number, &self.found]).any(|column| columns.contains(column))
+    }
+
+    /// Gives a whole part of the source those of the columns that come through it.
+    pub fn add_to(&self, frame: &mut Frame, part: usize, seen: (&Probe, View), columns: &Columns, scene: &Scene) {
+        if self.is_read(seen.0, columns, scene) {
+            let Partners { codes, rows } = &self.parts[part];
+            frame.add_dimension(codes.clone(), self.partners(rows.as_deref(), seen, columns, scene));
+        }
+    }
+
+    /// Likewise a copy of some rows of some parts.
+    pub fn add_to_gathered(
+        &self,
+        table: &mut Table,
+        places: &[(usize, Vec<u32>)],
+        seen: (&Probe, View),
+        columns: &Columns,
+        scene: &Scene,
+    ) {
+        if !self.is_read(seen.0, columns, scene) {
+            return;
+        }
+        let rows = Vec::from_iter(places.iter().flat_map(|(part, rows)| self.parts[*part].of(rows)));
+        let right_rows = scene.nodes[seen.0.right].rows() as u32;
+        if right_rows as usize * 2 < rows.len() {
+            let all = Vec::from_iter((0..right_rows).chain((!self.is_total).then_some(ABSENT)));
+            let codes = lanes::map(&rows, move |row| row.min(right_rows));
+            table.attach(codes, self.partners(Some(&all), seen, columns, scene));
+        } else {
+            table.merge(self.partners(Some(&rows), seen, columns, scene));
+        }
+    }
+
+    /// These rows of the right side, or all. One that is absent or gone is NULL after a left join, and may be anything after another.
+    fn partners(&self, rows: Option<&[u32]>, (probe, view): (&Probe, View), columns: &Columns, scene: &Scene) -> Table {
+        let right = &scene.nodes[probe.right];
+        let gone = scene.change(probe.right).filter(|_| view == View::After).map_or(&[][..], |change| &change.gone);
+        let all = (rows.is_none() && (columns.contains(&right.number) || !gone.is_empty()))
+            .then(|| Vec::from_iter(0..right.rows() as u32));
+        let Some(rows) = rows.or(all.as_deref()) else {
+            let mut table = scene.table(probe.right, view).project(columns);
+            table.columns.push((self.found, Vector::constant(exact::Value::Bool(true), Type::Bool, table.rows)));
+            return Table { distinct: false, ..table.project(columns) };
+        };
+        let last = right.rows() as u32 - 1;
+        let mut table = scene.some_rows(probe.right, view, &lanes::map(rows, move |row| row.min(last)), columns);
+        let mut found = lanes::test(rows, |row| row != ABSENT);
+        if !gone.is_empty() {
+            found =
+                &found & &lanes::take_bits(&!&bits_of(gone, right.rows()), &lanes::map(rows, move |row| row.min(last)));
+        }
+        if probe.kind == JoinKind::Left && found.count_set_bits() < rows.len() {
+            let nulls = NullBuffer::new(found.clone());
+            let own = columns.iter().filter(|column| table.has(**column));
+            table = Table::flat(rows.len(), own.map(|column| (*column, table.vector(*column).masked(Some(&nulls)))));
+        }
+        table.columns.extend(columns.contains(&self.found).then(|| (self.found, Vector::booleans(found, None))));
+        table
+    }
+
+    /// The rows of a part whose partners are among these of the right side.
+    pub fn leading_to(&self, part: usize, partners: &BooleanBuffer) -> RowSet {
+        let Partners { codes, rows } = &self.parts[part];
+        let is_among = |row: u32| row != ABSENT && partners.value(row as usize);
+        let by_code = rows.as_ref().map_or_else(|| partners.clone(), |rows| lanes::test(rows, is_among));
+        match codes {
+            Codes::Stored(packed) => rows_with(&StoredColumn::new(Type::Int8, packed.clone()), &by_code),
+            codes => RowSet::of_ranges(codes.runs().expect("they are packed, or runs").ranges(&by_code)),
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let part = |Partners { codes, rows }: &Partners| {
+            let codes = match codes {
+                Codes::Stored(packed) => packed.parts().1.len(),
+                codes => codes.runs().map_or(0, |runs| 2 * size_of_val(&runs.ends[..])),
+            };
+            codes + rows.as_ref().map_or(0, |rows| size_of_val(&rows[..]))
+        };
+        self.parts.iter().map(part).sum()
+    }
+}
+
+impl Partners {
+    /// Of these rows of the part, which ascend.
+    fn of(&self, places: &[u32]) -> Vec<u32> {
+        let mut run = 0;
+        let codes: Vec<u32> = match &self.codes {
+            Codes::Stored(packed) => packed.take(places).into_iter().map(|code| code as u32).collect(),
+            codes => {
+                let runs = codes.runs().expect("they are packed, or runs");
+                let next = |place: &u32| {
+                    run = runs.run_at(*place as usize, run);
+                    run as u32
+                };
+                places.iter().map(next).collect()
+            }
+        };
+        self.rows.as_ref().map_or_else(|| codes.clone(), |rows| lanes::take(rows, &codes, ABSENT).to_vec())
+    }
+}

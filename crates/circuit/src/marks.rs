@@ -1,0 +1,177 @@
+//! The rows of a pass's source that may give something else under a scenario.
+//!
+//! If a row does, there is a first step at which its two runs part, and up to there it has the baseline's values. So every cause is
+//! tested on the baseline. To mark too many costs only time.
+
+use algebra::{JoinKind, Plan, prune};
+use exact::{Columns, Expr, Result};
+use term_executor::Inputs;
+use term_executor::factored::{Reached, RowSet};
+
+use crate::altered::{Altered, Cause};
+use crate::node::{Node, scan, source_of};
+use crate::pass::{Pass, Picked, Probe, Way};
+use crate::scene::{Scene, View};
+use crate::values::{ascending, bits_of};
+
+/// A source of so few rows is run whole sooner than it is searched.
+const SEARCHED_ROWS_MIN: usize = 512;
+
+/// Some of a node's rows, by part.
+#[derive(Clone)]
+pub struct Marks(Vec<RowSet>);
+
+impl Marks {
+    pub fn none(node: &Node) -> Marks {
+        Marks(vec![RowSet::default(); node.parts.len()])
+    }
+
+    pub fn all(node: &Node) -> Marks {
+        Marks(node.parts.iter().map(|part| part.live.clone()).collect())
+    }
+
+    pub fn of_part(node: &Node, part: usize) -> Marks {
+        let mut marks = Marks::none(node);
+        marks.0[part] = node.parts[part].live.clone();
+        marks
+    }
+
+    /// From numbers that ascend.
+    pub fn of_rows(node: &Node, mut rows: &[u32]) -> Marks {
+        let part = |part: &crate::node::Part| {
+            let count = rows.partition_point(|row| ((row - part.first) as usize) < part.rows());
+            let own = rows.split_off(..count).expect("it has so many");
+            RowSet::of_rows(own.iter().map(|row| row - part.first))
+        };
+        Marks(node.parts.iter().map(part).collect())
+    }
+
+    /// The parts that have any.
+    pub fn parts(&self) -> impl Iterator<Item = (usize, &RowSet)> {
+        self.0.iter().enumerate().filter(|(_, rows)| rows.count > 0)
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|rows| rows.count).sum()
+    }
+
+    /// Their numbers, in order.
+    pub fn rows(&self, node: &Node) -> Vec<u32> {
+        let of_part =
+            |(part, rows): (usize, &RowSet)| rows.rows().into_iter().map(move |row| row + node.parts[part].first);
+        self.parts().flat_map(of_part).collect()
+    }
+
+    fn combined(&self, other: &Marks, combine: fn(&RowSet, &RowSet) -> RowSet) -> Marks {
+        Marks(self.0.iter().zip(&other.0).map(|(own, other)| combine(own, other)).collect())
+    }
+
+    pub fn or(&self, other: &Marks) -> Marks {
+        self.combined(other, RowSet::or)
+    }
+
+    pub fn and(&self, other: &Marks) -> Marks {
+        self.combined(other, RowSet::and)
+    }
+
+    pub fn without(&self, other: &Marks) -> Marks {
+        self.combined(other, RowSet::without)
+    }
+}
+
+impl Pass {
+    /// The rows of the source that are gone.
+    pub fn gone(&self, scene: &Scene) -> Marks {
+        Marks::of_rows(&scene.nodes[self.from], scene.change(self.from).map_or(&[], |change| &change.gone))
+    }
+
+    pub fn has_tail(&self, scene: &Scene) -> bool {
+        scene.change(self.from).is_some_and(|change| change.tail.rows > 0)
+    }
+
+    /// With those that are gone. All, once they prove to be more than this share.
+    pub fn marks(&self, altered: &Altered, share_max: f64, scene: &mut Scene) -> Result<Marks> {
+        let from = &scene.nodes[self.from];
+        let is_unsearched = |cause: &Cause| match cause {
+            Cause::Unknown | Cause::Holds(_, Expr::Literal(exact::Value::Bool(true), _)) => true,
+            Cause::Source => false,
+            _ => from.rows() < scene.thresholds().shrink(SEARCHED_ROWS_MIN),
+        };
+        if altered.causes.iter().any(is_unsearched) {
+            return Ok(Marks::all(from));
+        }
+        let mut marks = self.gone(scene);
+        for cause in &altered.causes {
+            let own = match cause {
+                Cause::Holds(at, condition) => self.where_holds(*at, condition, scene),
+                Cause::Partner(at) => self.with_changed_partner(*at, altered.links[*at], scene),
+                _ => Ok(Marks::of_rows(from, scene.change(self.from).map_or(&[], |change| &change.rows))),
+            };
+            marks = match own {
+                // It may have been tested on rows that never come so far.
+                Err(error) if error.code.may_depend_on_rows() => return Ok(Marks::all(from)),
+                own => marks.or(&own?),
+            };
+            if marks.count() as f64 > from.rows() as f64 * share_max {
+                return Ok(Marks::all(from));
+            }
+        }
+        Ok(marks)
+    }
+
+    fn where_holds(&self, at: usize, condition: &Expr, scene: &mut Scene) -> Result<Marks> {
+        let links = self.links();
+        let way = Way { view: View::Before, links: &links, numbering: None };
+        let rows = self.slice(at, condition.columns(), way, scene)?;
+        self.reached(rows.filter(vec![condition.clone()]), way, Inputs::new(), scene)
+    }
+
+    fn with_changed_partner(&self, at: usize, is_linked: bool, scene: &mut Scene) -> Result<Marks> {
+        let (Plan::Join { right, on, .. }, Some(probe)) = (&self.steps[at].operator, &self.steps[at].probe) else {
+            unreachable!("it is a join")
+        };
+        if is_linked {
+            return self.linked_to_changed(probe, scene);
+        }
+        let (links, read): (_, Columns) = (self.links(), on.iter().flat_map(Expr::columns).collect());
+        let way = Way { view: View::Before, links: &links[..at], numbering: None };
+        let matches_alike =
+            scene.change(probe.right).is_some_and(|it| it.altered.is_disjoint(&read) && it.tail.rows == 0);
+        let views = if matches_alike { &[View::Before][..] } else { &[View::Before, View::After] };
+        let changed = scan(source_of(probe.right), right.columns());
+        let matching = self.slice(at, read, way, scene)?.join(JoinKind::Semi, changed, on.clone());
+        let matching = scene.edits(View::Before).fill_operator(matching, &mut scene.fresh)?;
+        self.reached(matching, way, scene.changed_only(probe.right, views), scene)
+    }
+
+    fn linked_to_changed(&self, probe: &Probe, scene: &mut Scene) -> Result<Marks> {
+        let (from, change) = (&scene.nodes[self.from], scene.change(probe.right).expect("it has changed"));
+        let changed = bits_of(&[&change.rows[..], &change.gone].concat(), change.table.rows);
+        let link = probe.link.as_ref().expect("it is linked");
+        Ok(Marks((0..from.parts.len()).map(|part| link.leading_to(part, &changed)).collect()).and(&Marks::all(from)))
+    }
+
+    /// The rows of the source that give the plan any row.
+    fn reached(&self, plan: Plan, way: Way, given: Inputs, scene: &mut Scene) -> Result<Marks> {
+        let from = &scene.nodes[self.from];
+        let plan = prune(plan.keep(vec![from.number]));
+        let inputs = self.inputs(&plan, Picked::Marked(&Marks::all(from)), way, given, scene)?;
+        let (mut marks, mut numbers) = (Marks::none(from), vec![]);
+        for reached in scene.runner.reached(&plan, &inputs, from.number)? {
+            match reached {
+                Reached::Numbered(own) => numbers.extend_from_slice(&own),
+                Reached::Among(first, rows) => {
+                    let part = from.parts.partition_point(|part| part.first <= first) - 1;
+                    marks.0[part] = marks.0[part].or(&rows);
+                }
+            }
+        }
+        Ok(marks.or(&Marks::of_rows(from, &ascending(numbers, from.end()))))
+    }
+}
+
+impl FromIterator<RowSet> for Marks {
+    fn from_iter<I: IntoIterator<Item = RowSet>>(parts: I) -> Marks {
+        Marks(parts.into_iter().collect())
+    }
+}

@@ -1,0 +1,179 @@
+//! A node's rows, and how a scenario's differ from them.
+
+use algebra::{Fresh, Plan, Source};
+use exact::{Column, Columns, Type, Vector};
+use term_executor::factored::{RowSet, StoredColumn, Table, numbers};
+
+use crate::first::First;
+use crate::groups::Groups;
+use crate::rows::Rows;
+use crate::window::Partitions;
+
+pub type NodeId = usize;
+
+/// Plans scan nodes as stages from this number on. No statement has so many.
+const FIRST_STAGE: u32 = 1 << 30;
+/// What a pass reads.
+pub const PASS_SOURCE: Source = Source::Stage(FIRST_STAGE - 1);
+
+pub struct Node {
+    /// Open, and over earlier nodes and the leaves.
+    pub plan: Plan,
+    pub inputs: Vec<NodeId>,
+    pub columns: Vec<Column>,
+    /// Its rows at the baseline, unless they are stored terms.
+    pub table: Option<Table>,
+    /// The name of its rows' numbers.
+    pub number: Column,
+    /// A table is one part, and so is each segment of terms.
+    pub parts: Vec<Part>,
+    pub kind: Kind,
+}
+
+pub struct Part {
+    /// The number of its first row.
+    pub first: u32,
+    /// Those that no refresh has masked.
+    pub live: RowSet,
+    pub numbers: StoredColumn,
+}
+
+pub enum Kind {
+    /// Stored terms, which no scenario changes.
+    Terms,
+    Plain,
+    Rows(Rows),
+    Groups(Box<Groups>),
+    Window(Box<Partitions>),
+    First(First),
+}
+
+/// A node's rows under a scenario.
+pub enum Now {
+    Same,
+    Changed(Change),
+    /// So much differs that the numbers are of no use. This ordinary plan, over the earlier nodes, gives the rows.
+    Replaced(Plan),
+}
+
+pub struct Change {
+    /// The baseline's rows, with their new values. Those that are gone have their old ones.
+    pub table: Table,
+    /// The columns in which any differs.
+    pub altered: Columns,
+    /// These two ascend, and have no row in common.
+    pub rows: Vec<u32>,
+    pub gone: Vec<u32>,
+    /// New rows, whose numbers follow the baseline's.
+    pub tail: Table,
+}
+
+pub fn source_of(id: NodeId) -> Source {
+    Source::Stage(FIRST_STAGE + id as u32)
+}
+
+pub fn node_of(source: &Source) -> Option<NodeId> {
+    if let Source::Stage(stage) = source { stage.checked_sub(FIRST_STAGE).map(|id| id as usize) } else { None }
+}
+
+pub fn scan(source: Source, columns: impl IntoIterator<Item = Column>) -> Plan {
+    Plan::Scan { source, columns: columns.into_iter().enumerate().collect() }
+}
+
+impl Part {
+    pub fn new(first: u32, rows: usize, live: RowSet) -> Part {
+        Part { first, live, numbers: numbers(&Vec::from_iter(first..first + rows as u32)) }
+    }
+
+    /// With the masked ones.
+    pub fn rows(&self) -> usize {
+        self.numbers.values.len()
+    }
+}
+
+impl Node {
+    pub fn new(plan: Plan, table: Table, kind: Kind, fresh: &mut Fresh) -> Node {
+        let part = Part::new(0, table.rows, RowSet::of_ranges(std::iter::once(0..table.rows)));
+        Node { table: Some(table), ..Node::of_parts(plan, vec![part], kind, fresh) }
+    }
+
+    pub fn of_parts(plan: Plan, parts: Vec<Part>, kind: Kind, fresh: &mut Fresh) -> Node {
+        let inputs = plan.sources().iter().filter_map(node_of).collect();
+        let columns = Vec::from_iter(Columns::from_iter(plan.columns()));
+        Node { plan, inputs, columns, table: None, number: fresh.column(Type::Int8), parts, kind }
+    }
+
+    /// Only stored terms have none, and a node that reads its input by rows makes them one.
+    pub fn base(&self) -> &Table {
+        self.table.as_ref().expect("its rows are in memory")
+    }
+
+    pub fn rows(&self) -> usize {
+        self.parts.iter().map(|part| part.live.count).sum()
+    }
+
+    /// The number after its last row's.
+    pub fn end(&self) -> usize {
+        self.parts.last().map_or(0, |part| part.first as usize + part.rows())
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let own = match &self.kind {
+            Kind::Terms | Kind::Plain => 0,
+            Kind::Rows(rows) => rows.size_bytes(),
+            Kind::Groups(groups) => groups.size_bytes(),
+            Kind::Window(partitions) => partitions.size_bytes(),
+            Kind::First(first) => first.size_bytes(),
+        };
+        let part = |part: &Part| packed_bytes(&part.numbers) + size_of_val(&part.live.strips[..]);
+        own + self.table.as_ref().map_or(0, Table::size_bytes) + self.parts.iter().map(part).sum::<usize>()
+    }
+}
+
+pub fn packed_bytes(column: &StoredColumn) -> usize {
+    column.values.parts().1.len()
+}
+
+impl Kind {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Kind::Terms => "terms",
+            Kind::Plain => "run whole",
+            Kind::Rows(_) => "rows",
+            Kind::Groups(_) => "groups",
+            Kind::Window(_) => "window",
+            Kind::First(_) => "first rows",
+        }
+    }
+}
+
+impl Change {
+    /// Of these rows at the baseline, so far in nothing.
+    pub fn none(base: &Table) -> Change {
+        Change { table: base.clone(), altered: Columns::new(), rows: vec![], gone: vec![], tail: Table::new(0) }
+    }
+
+    /// Gives a column these values in all the baseline's rows.
+    pub fn replace(&mut self, column: Column, values: Vector) {
+        self.table = self.table.renamed(&|own| if own == column { vec![] } else { vec![own] });
+        self.table.columns.push((column, values));
+        self.table.distinct = false;
+        self.altered.insert(column);
+    }
+
+    pub fn count(&self) -> usize {
+        self.rows.len() + self.gone.len() + self.tail.rows
+    }
+}
+
+impl From<Change> for Now {
+    fn from(change: Change) -> Now {
+        if change.count() == 0 { Now::Same } else { Now::Changed(change) }
+    }
+}
+
+impl Now {
+    pub fn change(&self) -> Option<&Change> {
+        if let Now::Changed(change) = self { Some(change) } else { None }
+    }
+}

@@ -1,0 +1,180 @@
+//! The rows that some passes give, each known by where it came from.
+//!
+//! A row's *origin* is the number of its source row, and of its partner in a join that fans out. The rows of marked source rows are
+//! computed as they are now, and paired with the old ones of the same origin. What is left of the old ones is gone, and what is
+//! left of the new ones is the tail.
+
+use exact::{Column, Columns, Result, lanes};
+use keys::integers::Integers;
+use term_executor::Inputs;
+use term_executor::factored::Table;
+
+use crate::altered::Altered;
+use crate::marks::Marks;
+use crate::node::{Change, Node};
+use crate::pass::{Pass, Picked, Way};
+use crate::scene::{Scene, View};
+use crate::values::Comparison;
+
+/// All rows of a source are run once this share is marked.
+const MARKED_SHARE_MAX: f64 = 0.6;
+
+pub struct Rows(Vec<Branch>);
+
+/// The rows of one pass.
+struct Branch {
+    pass: Pass,
+    /// The number of its first row in the node.
+    first: u32,
+    /// They ascend. None if each row of the source has given one.
+    origins: Option<Vec<u64>>,
+}
+
+/// The numbers of the partners that tell apart the rows which one source row gives.
+fn partners(pass: &Pass, scene: &Scene) -> Vec<Column> {
+    let probes = pass.steps.iter().filter(|step| step.fans_out()).filter_map(|step| step.probe.as_ref());
+    probes.map(|probe| scene.nodes[probe.right].number).collect()
+}
+
+/// These columns of what some of the source's rows give, in the order of their origins, and those.
+fn run(pass: &Pass, marks: &Marks, way: Way, columns: &Columns, scene: &mut Scene) -> Result<(Table, Vec<u64>)> {
+    let (number, partners) = (scene.nodes[pass.from].number, partners(pass, scene));
+    let all: Columns = columns.iter().chain(&partners).copied().chain([number]).collect();
+    let plan = pass.plan(way, scene)?.keep(all.iter().copied().collect());
+    let mut tables = pass.run(plan, Picked::Marked(marks), way, Inputs::new(), scene)?;
+    tables.retain(|table| table.rows > 0);
+    let table = Table::concat(tables, &all);
+    let mut origins = lanes::map(&table.numbers(number), |row| u64::from(row) << u32::BITS).to_vec();
+    for partner in partners {
+        let Integers { values, nulls } = Integers::of(&table.vector(partner)).expect("they are numbers");
+        for (row, (origin, value)) in origins.iter_mut().zip(&values).enumerate() {
+            let own = if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) { u32::MAX } else { *value as u32 };
+            *origin = *origin >> u32::BITS << u32::BITS | u64::from((*origin as u32).rotate_left(16) ^ own);
+        }
+    }
+    let table = table.project(columns);
+    if origins.is_sorted() {
+        return Ok((table, origins));
+    }
+    let mut order = Vec::from_iter(origins.into_iter().zip(0_u32..));
+    order.sort();
+    let (origins, order): (_, Vec<u32>) = order.into_iter().unzip();
+    Ok((table.take(&order), origins))
+}
+
+impl Rows {
+    pub fn build(passes: Vec<Pass>, columns: &Columns, scene: &mut Scene) -> Result<(Table, Rows)> {
+        let (mut tables, mut branches, mut first) = (vec![], vec![], 0);
+        for pass in passes {
+            let (from, links) = (&scene.nodes[pass.from], pass.links());
+            let way = Way { view: View::Before, links: &links, numbering: None };
+            let (table, origins) = run(&pass, &Marks::all(from), way, columns, scene)?;
+            let is_one_each =
+                origins.len() == from.end() && (0..).zip(&origins).all(|(row, it)| *it == row << u32::BITS);
+            branches.push(Branch { pass, first, origins: (!is_one_each).then_some(origins) });
+            first += table.rows as u32;
+            tables.extend((table.rows > 0).then_some(table));
+        }
+        Ok((Table::concat(tables, columns), Rows(branches)))
+    }
+
+    pub fn patch(&self, node: &Node, scene: &mut Scene) -> Result<Change> {
+        let columns: Columns = node.columns.iter().copied().collect();
+        let (mut change, mut tails) = (Change::none(node.base()), vec![]);
+        for branch @ Branch { pass, .. } in &self.0 {
+            let altered = Altered::of(pass, &columns, scene)?;
+            let marks = pass.marks(&altered, MARKED_SHARE_MAX, scene)?;
+            if marks.count() > 0 {
+                tails.push(branch.patch(&mut change, &marks, &altered, &columns, scene)?);
+            }
+            if pass.has_tail(scene) {
+                let plan = pass.plan(Way::BY_VALUE, scene)?.keep(node.columns.clone());
+                tails.extend(pass.run(plan, Picked::Tail, Way::BY_VALUE, Inputs::new(), scene)?);
+            }
+        }
+        tails.retain(|table| table.rows > 0);
+        Ok(Change { tail: Table::concat(tails, &columns), ..change })
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let origins = |branch: &Branch| branch.origins.as_ref().map_or(0, |origins| size_of_val(&origins[..]));
+        self.0.iter().map(|branch| branch.pass.size_bytes() + origins(branch)).sum()
+    }
+}
+
+impl Branch {
+    /// Gives the new rows.
+    fn patch(
+        &self,
+        change: &mut Change,
+        marks: &Marks,
+        altered: &Altered,
+        columns: &Columns,
+        scene: &mut Scene,
+    ) -> Result<Table> {
+        let pass = &self.pass;
+        // Beyond one partner, rows of one origin may be any two of a source row's.
+        let fans = pass.steps.iter().filter(|step| step.fans_out()).count();
+        let are_origins_sure = fans == 0 || (fans == 1 && partners(pass, scene).len() == 1);
+        let compared = if are_origins_sure { columns & &altered.columns } else { columns.clone() };
+        let computed = if altered.has_membership { columns } else { &compared };
+
+        let staying = marks.without(&pass.gone(scene));
+        let way = Way { view: View::After, links: &altered.links, numbering: None };
+        let (now, new) = run(pass, &staying, way, computed, scene)?;
+        scene.recomputed += staying.count();
+        let (old_rows, old) = self.rows_from(&marks.rows(&scene.nodes[pass.from]));
+
+        let (mut kept, mut places, mut added) = (vec![], vec![], vec![]);
+        if old == new {
+            kept = old_rows;
+        } else {
+            let mut place = 0;
+            for (row, origin) in old_rows.into_iter().zip(old) {
+                while new.get(place).is_some_and(|own| *own < origin) {
+                    added.push(place as u32);
+                    place += 1;
+                }
+                if new.get(place) == Some(&origin) {
+                    kept.push(row);
+                    places.push(place as u32);
+                    place += 1;
+                } else {
+                    change.gone.push(row);
+                }
+            }
+            added.extend(place as u32..new.len() as u32);
+        }
+        let mut comparison = Comparison::new(change, &kept);
+        for column in compared.iter().copied().filter(|_| !kept.is_empty()) {
+            comparison.column(
+                column,
+                if kept.len() == now.rows { now.vector(column) } else { now.vector_at(column, &places) },
+            );
+        }
+        comparison.finish();
+        Ok(now.take(&added))
+    }
+
+    /// The rows that these of the source gave, and their origins.
+    fn rows_from(&self, sources: &[u32]) -> (Vec<u32>, Vec<u64>) {
+        let Some(origins) = &self.origins else {
+            return sources.iter().map(|row| (self.first + row, u64::from(*row) << u32::BITS)).unzip();
+        };
+        let (mut rows, mut own, mut at) = (vec![], vec![], 0);
+        for source in sources.iter().map(|source| u64::from(*source)) {
+            let is_before = |origin: &u64| origin >> u32::BITS < source;
+            let mut reach = 1;
+            while origins.get(at + reach).is_some_and(is_before) {
+                reach *= 2;
+            }
+            at += origins[at..origins.len().min(at + reach)].partition_point(is_before);
+            while let Some(origin) = origins.get(at).filter(|origin| *origin >> u32::BITS == source) {
+                rows.push(self.first + at as u32);
+                own.push(*origin);
+                at += 1;
+            }
+        }
+        (rows, own)
+    }
+}

@@ -1,0 +1,264 @@
+//! One scenario on its way through the nodes.
+
+use std::time::Instant;
+
+use algebra::{Edits, Fresh, Plan, Source, Thresholds, prune};
+use exact::{Code, Column, Columns, Error, Expr, Result, Type, Vector, lanes};
+use term_executor::factored::{Frame, RowSet, Runner, Table};
+use term_executor::{Batch, Computed, Inputs, Limits, Outcome, Part};
+
+use crate::node::{Change, Kind, Node, NodeId, Now, node_of, source_of};
+use crate::report::{Report, Work};
+use crate::values::difference;
+
+/// A node that is run whole is compared with its baseline if that has no more rows. A larger one is left to its reader.
+const COMPARED_ROWS_MAX: usize = 1 << 12;
+
+/// A run sees all nodes as they were, or all as they are.
+#[derive(Clone, Copy, PartialEq)]
+pub enum View {
+    Before,
+    After,
+}
+
+pub struct Scene<'a> {
+    pub nodes: &'a [Node],
+    baseline: &'a Edits,
+    edits: &'a Edits,
+    leaves: &'a Inputs,
+    /// Of the nodes that it has come past.
+    now: Vec<Now>,
+    pub fresh: Fresh,
+    pub runner: Runner,
+    /// How many rows of its inputs the present node has computed again.
+    pub recomputed: usize,
+    work: Vec<Work>,
+}
+
+impl<'a> Scene<'a> {
+    pub fn new(
+        nodes: &'a [Node],
+        (baseline, edits): (&'a Edits, &'a Edits),
+        leaves: &'a Inputs,
+        fresh: Fresh,
+        limits: Limits,
+    ) -> Scene<'a> {
+        let runner = Runner::new(limits);
+        Scene { nodes, baseline, edits, leaves, now: vec![], fresh, runner, recomputed: 0, work: vec![] }
+    }
+
+    pub fn thresholds(&self) -> Thresholds {
+        self.runner.limits.thresholds
+    }
+
+    pub fn edits(&self, view: View) -> &'a Edits {
+        if view == View::Before { self.baseline } else { self.edits }
+    }
+
+    pub fn change(&self, id: NodeId) -> Option<&Change> {
+        self.now.get(id)?.change()
+    }
+
+    /// The rows that a node has at the baseline, with their values in this view.
+    pub fn table(&self, id: NodeId, view: View) -> &Table {
+        self.change(id).filter(|_| view == View::After).map_or_else(|| self.nodes[id].base(), |change| &change.table)
+    }
+
+    /// Whether it has a parameter that the scenario has set.
+    pub fn has_new_parameter(&self, expr: &Expr) -> bool {
+        let (old, new) = (&self.baseline.parameters, &self.edits.parameters);
+        old != new && expr.contains(&|part| matches!(part, Expr::Parameter(at, _) if old.get(*at) != new.get(*at)))
+    }
+
+    /// Whether the scenario acts on one of the plan's own operators.
+    fn acts_on(&self, plan: &Plan) -> bool {
+        plan.contains(&|operator| match operator {
+            Plan::Vary { vary, .. } => self.edits.at(vary).next().is_some(),
+            Plan::Scan { source: Source::Inserted(table), .. } => self.edits.inserted.contains_key(table),
+            Plan::Scan { source, .. } => node_of(source).is_none(),
+            _ => operator.exprs().into_iter().any(|expr| self.has_new_parameter(expr)),
+        })
+    }
+
+    /// Finds what becomes of the next node.
+    pub fn patch(&mut self, id: NodeId) -> Result<()> {
+        governor::checkpoint();
+        let node = &self.nodes[id];
+        let inputs = || node.inputs.iter().map(|input| &self.now[*input]);
+        if matches!(node.kind, Kind::Terms)
+            || (inputs().all(|now| matches!(now, Now::Same)) && !self.acts_on(&node.plan))
+        {
+            self.now.push(Now::Same);
+            return Ok(());
+        }
+        let began = Instant::now();
+        let patched = match &node.kind {
+            _ if inputs().any(|now| matches!(now, Now::Replaced(_))) => None,
+            Kind::Terms | Kind::Plain => None,
+            Kind::Rows(rows) => Some(rows.patch(node, self)?),
+            Kind::Groups(groups) => groups.patch(node, self)?,
+            Kind::Window(partitions) => partitions.patch(node, self)?,
+            Kind::First(first) => Some(first.patch(node, self)?),
+        };
+        let now = patched.map_or_else(|| self.run_whole(node), |change| Ok(change.into()))?;
+        let changed = match &now {
+            Now::Replaced(_) => None,
+            now => Some(now.change().map_or(0, Change::count) as u64),
+        };
+        let (kind, recomputed) = (node.kind.name().into(), std::mem::take(&mut self.recomputed) as u64);
+        self.work.push(Work { node: id, kind, rows: node.rows() as u64, recomputed, changed, took: began.elapsed() });
+        self.now.push(now);
+        Ok(())
+    }
+
+    fn run_whole(&mut self, node: &Node) -> Result<Now> {
+        let plan = self.whole(&node.plan, View::After)?;
+        if !node.inputs.is_empty() && node.rows() > self.thresholds().shrink(COMPARED_ROWS_MAX) {
+            return Ok(Now::Replaced(plan));
+        }
+        self.recomputed += node.inputs.iter().map(|input| self.nodes[*input].rows()).sum::<usize>();
+        let rows = self.run(plan, View::After, Inputs::new())?;
+        Ok(difference(node.base(), rows, &node.columns.iter().copied().collect()).into())
+    }
+
+    /// An open plan as an ordinary one, which reads no node that has been replaced.
+    pub fn whole(&mut self, plan: &Plan, view: View) -> Result<Plan> {
+        let edits = self.edits(view);
+        plan.clone().rewrite(&mut |operator| match &operator {
+            Plan::Scan { source, .. }
+                if let Some(Now::Replaced(rows)) = node_of(source).and_then(|id| self.now.get(id)) =>
+            {
+                Ok(rows.clone())
+            }
+            _ => edits.fill_operator(operator, &mut self.fresh),
+        })
+    }
+
+    /// The rows of an ordinary plan, in the parts in which they are made. It reads whole nodes, but for those that are `given`.
+    pub fn run_in_parts(&mut self, plan: &Plan, view: View, given: Inputs) -> Result<Vec<Table>> {
+        let inputs = self.inputs(plan, view, given)?;
+        self.runner.tables(plan, &inputs)
+    }
+
+    pub fn run(&mut self, plan: Plan, view: View, given: Inputs) -> Result<Table> {
+        let plan = prune(plan);
+        Ok(Table::concat(self.run_in_parts(&plan, view, given)?, &plan.columns().into_iter().collect()))
+    }
+
+    /// The rows of an open plan at the baseline.
+    pub fn baseline_of(&mut self, plan: &Plan) -> Result<Table> {
+        let plan = self.whole(plan, View::Before)?;
+        self.run(plan, View::Before, Inputs::new())
+    }
+
+    /// All that a plan reads.
+    pub fn inputs(&self, plan: &Plan, view: View, mut given: Inputs) -> Result<Inputs> {
+        let mut scans = vec![];
+        plan.walk(&mut |operator| {
+            if let Plan::Scan { source, .. } = operator {
+                scans.push((source, operator.columns()));
+            }
+        });
+        for (source, columns) in scans {
+            let parts = match node_of(source) {
+                _ if given.contains_key(source) => continue,
+                Some(id) => computed(self.frames(id, view, &columns.iter().copied().collect())?, &columns),
+                None => self.leaf(source)?.to_vec(),
+            };
+            given.insert(source.clone(), parts);
+        }
+        Ok(given)
+    }
+
+    pub fn leaf(&self, source: &Source) -> Result<&'a [Part]> {
+        self.leaves.get(source).map(|parts| &parts[..]).ok_or_else(|| Error::internal(format!("{source:?} is missing")))
+    }
+
+    /// All rows that a node has in a view.
+    fn frames(&self, id: NodeId, view: View, columns: &Columns) -> Result<Vec<Frame>> {
+        let frames = (0..self.nodes[id].parts.len()).map(|part| self.frame(id, part, view, columns));
+        let mut frames = frames.collect::<Result<Vec<_>>>()?;
+        if let Some(Change { gone, tail, .. }) = self.change(id).filter(|_| view == View::After) {
+            if !gone.is_empty() {
+                frames[0] = frames[0].only(frames[0].live().without(&RowSet::of_rows(gone.iter().copied())));
+            }
+            frames.extend((tail.rows > 0).then(|| self.tail(id, columns).into()));
+        }
+        Ok(frames)
+    }
+
+    /// Those of the columns that a node has, in one part of its baseline's rows.
+    pub fn frame(&self, id: NodeId, part: usize, view: View, columns: &Columns) -> Result<Frame> {
+        let node = &self.nodes[id];
+        let mut frame = match (&node.table, &node.plan) {
+            (None, Plan::Scan { source, columns: stored }) => {
+                let own = &node.parts[part];
+                let terms = match self.leaf(source)?.get(part) {
+                    Some(Part::Terms(terms)) if (terms.places(), terms.rows()) == (own.rows(), own.live.count) => terms,
+                    _ => return Err(Error::internal("a circuit was given other terms than its own")),
+                };
+                terms.frame(&Vec::from_iter(stored.iter().copied().filter(|(_, column)| columns.contains(column))))?
+            }
+            _ => self.table(id, view).project(columns).into(),
+        };
+        if columns.contains(&node.number) {
+            frame.add_stored(node.number, &node.parts[part].numbers);
+        }
+        Ok(frame)
+    }
+
+    /// Likewise in some of the baseline's rows, of a node that is in memory.
+    pub fn some_rows(&self, id: NodeId, view: View, rows: &[u32], columns: &Columns) -> Table {
+        with_numbers(self.table(id, view).project(columns).take(rows), self.nodes[id].number, rows, columns)
+    }
+
+    /// Likewise in its new rows, of which there are some.
+    pub fn tail(&self, id: NodeId, columns: &Columns) -> Table {
+        let (node, tail) = (&self.nodes[id], &self.change(id).expect("it has a tail").tail);
+        let numbers = Vec::from_iter(node.end() as u32..(node.end() + tail.rows) as u32);
+        with_numbers(tail.project(columns), node.number, &numbers, columns)
+    }
+
+    /// The rows of a changed node that differ, as they are in a view, in the place of all its rows.
+    pub fn changed_only(&self, id: NodeId, views: &[View]) -> Inputs {
+        let (node, change) = (&self.nodes[id], self.change(id).expect("it has changed"));
+        let columns: Columns = node.columns.iter().copied().chain([node.number]).collect();
+        let mut tables = vec![];
+        for view in views {
+            tables.push(self.some_rows(id, *view, &change.rows, &columns));
+            match view {
+                View::Before => tables.push(self.some_rows(id, *view, &change.gone, &columns)),
+                View::After => tables.extend((change.tail.rows > 0).then(|| self.tail(id, &columns))),
+            }
+        }
+        tables.retain(|table| table.rows > 0);
+        let frames = vec![Table::concat(tables, &columns).into()];
+        Inputs::from([(source_of(id), computed(frames, &Vec::from_iter(columns)))])
+    }
+
+    /// Runs what is left above the nodes.
+    pub fn finish(mut self, result: &Plan) -> Result<(Batch, Report)> {
+        let (began, plan) = (Instant::now(), prune(self.whole(result, View::After)?));
+        let inputs = self.inputs(&plan, View::After, Inputs::new())?;
+        let Outcome::Answered(answer) = term_executor::run(&plan, &inputs, self.runner.limits)? else {
+            return Err(Error::new(Code::OUT_OF_MEMORY, "the plan is too large to evaluate in memory"));
+        };
+        let (nodes, rows, kind) = (self.nodes.len(), answer.batch.rows as u64, "the result".into());
+        self.work.push(Work { node: nodes, kind, rows, recomputed: rows, changed: Some(0), took: began.elapsed() });
+        self.runner.trace.add(answer.trace);
+        Ok((answer.batch, Report { nodes, work: self.work, trace: self.runner.trace }))
+    }
+}
+
+pub fn computed(frames: Vec<Frame>, columns: &[Column]) -> Vec<Part> {
+    if frames.is_empty() { vec![] } else { vec![Part::Computed(Computed::new(frames, columns))] }
+}
+
+pub fn number_vector(numbers: &[u32]) -> Vector {
+    Vector::narrow(lanes::map(numbers, i64::from), Type::Int8, None)
+}
+
+fn with_numbers(mut table: Table, name: Column, numbers: &[u32], wanted: &Columns) -> Table {
+    table.columns.extend(wanted.contains(&name).then(|| (name, number_vector(numbers))));
+    table
+}

@@ -1,0 +1,71 @@
+//! Circuits against the plans that they stand for, on random open plans, tables and scenarios.
+
+mod plans;
+mod work;
+
+use algebra::{Edits, Plan, Thresholds};
+use circuit::Circuit;
+use exact::{Result, Value};
+use proptest::prelude::{ProptestConfig, proptest};
+use rand::prelude::*;
+use term_executor::{Batch, Inputs, Limits, Outcome};
+
+use crate::plans::{Drawer, PARAMETERS};
+
+const SCENARIOS: usize = 6;
+
+fn limits(thresholds: Thresholds) -> Limits {
+    Limits { memory_bytes: 1 << 30, thresholds }
+}
+
+fn sorted(batch: &Batch) -> Vec<Vec<Value>> {
+    let row = |row| Vec::from_iter(batch.columns.iter().map(|column| column.value(row)));
+    let mut rows = Vec::from_iter((0..batch.rows).map(row));
+    rows.sort_by_cached_key(|row| format!("{row:?}"));
+    rows
+}
+
+fn scanned(open: &Plan, edits: &Edits, leaves: &Inputs) -> Result<Batch> {
+    match term_executor::run(&edits.fill(open.clone())?, leaves, limits(Thresholds::FULL))? {
+        Outcome::Answered(answer) => Ok(answer.batch),
+        Outcome::Declined(_) => panic!("the plan is too large"),
+    }
+}
+
+fn check(seed: u64) {
+    let mut drawer = Drawer::new(StdRng::seed_from_u64(seed));
+    let (mut leaves, open) = (drawer.leaves(), algebra::prune(drawer.plan()));
+    let limits = limits(Thresholds::shrunk_by(*[1, 30, 1000, 1 << 20].choose(&mut drawer.rng).unwrap()));
+    let baseline = Edits { parameters: PARAMETERS.to_vec(), ..Edits::default() };
+    let circuit = match Circuit::build(&open, &PARAMETERS, &leaves, limits) {
+        Err(error) => return assert!(scanned(&open, &baseline, &leaves).is_err(), "seed {seed}: {error:?}\n{open}"),
+        Ok(circuit) => circuit,
+    };
+    for _ in 0..SCENARIOS {
+        let edits = drawer.edits();
+        drawer.change_rows_in_memory(&mut leaves);
+        let context = || format!("seed {seed}, {:?}\n{open}\n{}", limits.thresholds, edits.fill(open.clone()).unwrap());
+        match (circuit.answer(&edits, &leaves, limits), scanned(&open, &edits, &leaves)) {
+            (Ok((ours, report)), Ok(theirs)) => assert!(sorted(&ours) == sorted(&theirs), "{}\n{report}", context()),
+            (Err(ours), Err(theirs)) => assert_eq!(ours.code, theirs.code, "{}", context()),
+            (ours, theirs) => panic!("{:?} against {:?}: {}", ours.err(), theirs.err(), context()),
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_circuit_gives_the_rows_of_its_plan(seed: u64) {
+        check(seed);
+    }
+}
+
+/// `SEEDS=10..20` runs those.
+#[test]
+fn chosen_seeds() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..300".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).inspect(|seed| println!("seed {seed}")).for_each(check);
+}
