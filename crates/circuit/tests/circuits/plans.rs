@@ -250,7 +250,7 @@ impl Drawer {
 
     fn aggregate(&mut self, plan: Plan) -> Plan {
         let (columns, count) = (plan.columns(), self.rng.random_range(0..3));
-        let keys = columns.iter().copied().sample(&mut self.rng, count);
+        let keys = columns.iter().copied().choose_multiple(&mut self.rng, count);
         let aggregate = |_| {
             let fold = *[Fold::Count, Fold::Sum, Fold::Sum, Fold::Min, Fold::Max].choose(&mut self.rng).unwrap();
             let text = self.pick(&columns, |ty| ty == Type::Text).filter(|_| fold != Fold::Sum && self.chance(0.2));
@@ -274,7 +274,7 @@ impl Drawer {
     /// No call depends on the order of peers.
     fn window(&mut self, plan: Plan) -> Plan {
         let (columns, count) = (plan.columns(), self.rng.random_range(0..3));
-        let partition = columns.iter().copied().filter(|column| !column.ty.has_synonyms()).sample(&mut self.rng, count);
+        let partition = columns.iter().copied().filter(|column| !column.ty.has_synonyms()).choose_multiple(&mut self.rng, count);
         let order = self.sort_keys(&columns, 1 + count % 2);
         let sum = Aggregate::new(Fold::Sum, self.number(&columns, true), false).unwrap();
         let calls = [

@@ -1,0 +1,1 @@
+//! How little a circuit computes.
