@@ -33,12 +33,10 @@ impl Altered {
     /// `read` is what the node makes its rows of.
     pub fn of(pass: &Pass, read: &Columns, scene: &Scene) -> Result<Altered> {
         let mut altered = Altered::default();
+        let read = pass.steps.iter().fold(read.clone(), |read, step| &read | &step.operator.reads());
         if let Some(change) = scene.change(pass.from) {
             altered.columns = change.altered.clone();
-            let reads = |step: &crate::pass::Step| altered.is_among(&step.operator.reads());
-            if altered.is_among(read) || pass.steps.iter().any(reads) {
-                altered.causes.push(Cause::Source);
-            }
+            altered.causes.extend(altered.is_among(&read).then_some(Cause::Source));
         }
         for (at, step) in pass.steps.iter().enumerate() {
             let set = Vec::from_iter(step.operator.exprs().into_iter().filter(|expr| scene.has_new_parameter(expr)));
@@ -47,7 +45,7 @@ impl Altered {
             }
             let mut is_linked = false;
             match (&step.operator, &step.probe) {
-                (_, Some(probe)) => is_linked = altered.probe(at, probe, !set.is_empty(), scene),
+                (_, Some(probe)) => is_linked = altered.probe((at, probe), &read, !set.is_empty(), scene),
                 (Plan::Vary { vary, .. }, _) => altered.vary(at, vary, scene),
                 (operator, _) if !set.is_empty() || altered.is_among(&operator.reads()) => {
                     altered.columns.extend(operator.defines());
@@ -89,7 +87,7 @@ impl Altered {
     }
 
     /// Tells whether its link holds.
-    fn probe(&mut self, at: usize, probe: &Probe, has_new_parameter: bool, scene: &Scene) -> bool {
+    fn probe(&mut self, (at, probe): (usize, &Probe), read: &Columns, has_new_parameter: bool, scene: &Scene) -> bool {
         let (change, right) = (scene.change(probe.right), &scene.nodes[probe.right]);
         let (has_gone, has_tail) = change.map_or((false, false), |it| (!it.gone.is_empty(), it.tail.rows > 0));
         self.columns.extend(change.iter().flat_map(|change| &change.altered));
@@ -107,7 +105,9 @@ impl Altered {
                 }
             }
         }
-        self.causes.extend(change.map(|_| Cause::Partner(at)));
+        if has_gone || has_tail || change.is_some_and(|change| !change.altered.is_disjoint(read)) {
+            self.causes.push(Cause::Partner(at));
+        }
         probe.link.is_some() && !has_other_partners
     }
 }

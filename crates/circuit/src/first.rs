@@ -5,9 +5,10 @@ use exact::{Columns, Result};
 use term_executor::Inputs;
 use term_executor::factored::Table;
 
-use crate::node::{Change, Node, NodeId, source_of};
+use crate::change::{Change, difference};
+use crate::node::{Node, NodeId, source_of};
 use crate::scene::{Scene, View, computed};
-use crate::values::{ascending, difference};
+use crate::values::ascending;
 
 pub struct First {
     input: NodeId,

@@ -17,12 +17,14 @@ use term_executor::Inputs;
 use term_executor::factored::{Table, numbers, rows_with};
 
 use crate::altered::{Altered, Cause};
+use crate::change::Change;
 use crate::marks::Marks;
-use crate::node::{Change, Node, NodeId, packed_bytes};
+use crate::node::{Node, NodeId, packed_bytes};
 use crate::pass::{Numbering, Pass, Picked, Way};
 use crate::scene::{Scene, View};
+use crate::tables::{joined, tidied};
 use crate::totals::{Terms, counted, merged};
-use crate::values::{Comparison, ascending, bits_of, index, index_bytes, look_up, overwritten};
+use crate::values::{ascending, bits_of, index, index_bytes, look_up, overwritten};
 
 /// Two runs of scattered rows cost as much as one of all, once they are this share.
 const MARKED_SHARE_MAX: f64 = 0.35;
@@ -81,6 +83,7 @@ impl Groups {
         let mut groups =
             Groups { keys: keys.to_vec(), measures, counts, table, index: OnceLock::new(), passes: vec![] };
         groups.number(passes, scene)?;
+        groups.table = tidied(groups.table);
         let columns = keys.iter().chain(aggregates.iter().map(|(column, _)| column)).copied().collect();
         Ok((groups.table.project(&columns), groups))
     }
@@ -162,15 +165,16 @@ impl Groups {
             change.gone = emptied.map(|place| touched[place as usize]).collect();
         }
         let (rows, mut tail) = (lanes::take(&touched, &stay, 0), new_keys);
-        let mut comparison = Comparison::new(&mut change, &rows);
+        let mut columns = vec![];
         for (column, values) in wanted.iter().map(|place| self.measures[*place].0).zip(results) {
             if node.base().has(column) {
                 tail.columns.push((column, values.take(&new)));
-                comparison.column(column, if stay.len() == values.len { values } else { values.take(&stay) });
+                columns.push((column, if stay.len() == values.len { values } else { values.take(&stay) }));
             }
         }
-        comparison.finish();
-        Ok(Some(Change { tail: Table { distinct: false, ..tail }, ..change }))
+        change.compare(&rows, columns);
+        change.tail = Table { distinct: false, ..tail };
+        Ok(Some(change))
     }
 
     /// Also gives the places of the measures that may differ.
@@ -275,7 +279,7 @@ impl Groups {
         if unknown.is_empty() {
             return (found, Table::concat(vec![], &keys));
         }
-        let all = Table::concat(unknown, &keys);
+        let all = joined(unknown, &keys);
         let mut numbering = keys::numbering::Keys::new(all.rows);
         self.keys.iter().for_each(|key| numbering.push_vector(&all.vector(*key)));
         let new = numbering.number();

@@ -19,6 +19,7 @@
 //! | a side of a join, a window's input | where each row came from | `rows` |
 //! | an aggregate | each source row's group, and counts that let rows be taken out | `groups`, `totals` |
 //! | a window | its order and partitions | `window` |
+//! | either of those with a row for nearly every term | only what comes of it, by the key of the terms' runs | `units` |
 //! | the first rows in an order | the order of all | `first` |
 //! | anything else | nothing: it is run whole if an input has changed | `scene` |
 //!
@@ -31,6 +32,7 @@
 //! missed. One that is raised may be of a row that the plan would have spared, and has to be confirmed by the plan itself.
 
 mod altered;
+mod change;
 mod first;
 mod groups;
 mod link;
@@ -40,7 +42,9 @@ mod pass;
 mod report;
 mod rows;
 mod scene;
+mod tables;
 mod totals;
+mod units;
 mod values;
 mod window;
 mod wire;

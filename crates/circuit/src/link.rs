@@ -10,6 +10,7 @@ use exact::{Column, Columns, Type, Vector, lanes};
 use keys::ranks::ABSENT;
 use term_executor::factored::{Codes, Frame, RowSet, Runs, StoredColumn, Table, numbers, rows_with};
 
+use crate::marks::Marks;
 use crate::node::Node;
 use crate::pass::Probe;
 use crate::scene::{Scene, View};
@@ -101,7 +102,7 @@ impl Link {
         let all = (rows.is_none() && (columns.contains(&right.number) || !gone.is_empty()))
             .then(|| Vec::from_iter(0..right.rows() as u32));
         let Some(rows) = rows.or(all.as_deref()) else {
-            let mut table = scene.table(probe.right, view).project(columns);
+            let mut table = scene.table(probe.right, view, columns);
             table.columns.push((self.found, Vector::constant(exact::Value::Bool(true), Type::Bool, table.rows)));
             return Table { distinct: false, ..table.project(columns) };
         };
@@ -119,6 +120,17 @@ impl Link {
         }
         table.columns.extend(columns.contains(&self.found).then(|| (self.found, Vector::booleans(found, None))));
         table
+    }
+
+    /// Those of some rows. One that they share may come once or several times.
+    pub fn partners_of(&self, marks: &Marks) -> Vec<u32> {
+        let of_part = |(part, rows): (usize, &RowSet)| match &self.parts[part] {
+            Partners { codes: Codes::Runs(runs), rows: Some(own) } => {
+                lanes::take(own, &runs.touched_by(&rows.strips).codes, ABSENT).to_vec()
+            }
+            partners => partners.of(&rows.rows()),
+        };
+        marks.parts().flat_map(of_part).collect()
     }
 
     /// The rows of a part whose partners are among these of the right side.

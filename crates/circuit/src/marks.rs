@@ -3,10 +3,13 @@
 //! If a row does, there is a first step at which its two runs part, and up to there it has the baseline's values. So every cause is
 //! tested on the baseline. To mark too many costs only time.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use algebra::{JoinKind, Plan, prune};
 use exact::{Columns, Expr, Result};
 use term_executor::Inputs;
-use term_executor::factored::{Reached, RowSet};
+use term_executor::factored::{Reached, RowSet, Table};
 
 use crate::altered::{Altered, Cause};
 use crate::node::{Node, scan, source_of};
@@ -17,17 +20,17 @@ use crate::values::{ascending, bits_of};
 /// A source of so few rows is run whole sooner than it is searched.
 const SEARCHED_ROWS_MIN: usize = 512;
 
-/// Some of a node's rows, by part.
+/// Some of a node's rows, by part. With the last copy that was made of them, if they are stored terms.
 #[derive(Clone)]
-pub struct Marks(Vec<RowSet>);
+pub struct Marks(Vec<RowSet>, Rc<RefCell<Option<Table>>>);
 
 impl Marks {
     pub fn none(node: &Node) -> Marks {
-        Marks(vec![RowSet::default(); node.parts.len()])
+        node.parts.iter().map(|_| RowSet::default()).collect()
     }
 
     pub fn all(node: &Node) -> Marks {
-        Marks(node.parts.iter().map(|part| part.live.clone()).collect())
+        node.parts.iter().map(|part| part.live.clone()).collect()
     }
 
     pub fn of_part(node: &Node, part: usize) -> Marks {
@@ -43,7 +46,7 @@ impl Marks {
             let own = rows.split_off(..count).expect("it has so many");
             RowSet::of_rows(own.iter().map(|row| row - part.first))
         };
-        Marks(node.parts.iter().map(part).collect())
+        node.parts.iter().map(part).collect()
     }
 
     /// The parts that have any.
@@ -63,7 +66,7 @@ impl Marks {
     }
 
     fn combined(&self, other: &Marks, combine: fn(&RowSet, &RowSet) -> RowSet) -> Marks {
-        Marks(self.0.iter().zip(&other.0).map(|(own, other)| combine(own, other)).collect())
+        self.0.iter().zip(&other.0).map(|(own, other)| combine(own, other)).collect()
     }
 
     pub fn or(&self, other: &Marks) -> Marks {
@@ -75,7 +78,13 @@ impl Marks {
     }
 
     pub fn without(&self, other: &Marks) -> Marks {
-        self.combined(other, RowSet::without)
+        if other.count() == 0 { self.clone() } else { self.combined(other, RowSet::without) }
+    }
+
+    /// These columns of them. The run as they were mostly finds what the run as they are has copied.
+    pub fn copy_of_terms(&self, columns: &Columns, copy: impl FnOnce() -> Result<Table>) -> Result<Table> {
+        let known = self.1.borrow().as_ref().filter(|table| table.has_all(columns)).map(|table| table.project(columns));
+        known.map_or_else(|| copy().inspect(|table| *self.1.borrow_mut() = Some(table.clone())), Ok)
     }
 }
 
@@ -146,9 +155,9 @@ impl Pass {
 
     fn linked_to_changed(&self, probe: &Probe, scene: &mut Scene) -> Result<Marks> {
         let (from, change) = (&scene.nodes[self.from], scene.change(probe.right).expect("it has changed"));
-        let changed = bits_of(&[&change.rows[..], &change.gone].concat(), change.table.rows);
+        let changed = bits_of(&[&change.rows[..], &change.gone].concat(), scene.nodes[probe.right].rows());
         let link = probe.link.as_ref().expect("it is linked");
-        Ok(Marks((0..from.parts.len()).map(|part| link.leading_to(part, &changed)).collect()).and(&Marks::all(from)))
+        Ok(Marks::from_iter((0..from.parts.len()).map(|part| link.leading_to(part, &changed))).and(&Marks::all(from)))
     }
 
     /// The rows of the source that give the plan any row.
@@ -172,6 +181,6 @@ impl Pass {
 
 impl FromIterator<RowSet> for Marks {
     fn from_iter<I: IntoIterator<Item = RowSet>>(parts: I) -> Marks {
-        Marks(parts.into_iter().collect())
+        Marks(parts.into_iter().collect(), Rc::default())
     }
 }

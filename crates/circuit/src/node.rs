@@ -1,12 +1,14 @@
 //! A node's rows, and how a scenario's differ from them.
 
 use algebra::{Fresh, Plan, Source};
-use exact::{Column, Columns, Type, Vector};
+use exact::{Column, Columns, Type};
 use term_executor::factored::{RowSet, StoredColumn, Table, numbers};
 
+use crate::change::Change;
 use crate::first::First;
 use crate::groups::Groups;
 use crate::rows::Rows;
+use crate::units::Units;
 use crate::window::Partitions;
 
 pub type NodeId = usize;
@@ -28,6 +30,8 @@ pub struct Node {
     /// A table is one part, and so is each segment of terms.
     pub parts: Vec<Part>,
     pub kind: Kind,
+    /// Whether other nodes hold its numbers, so that it can never be [replaced](Now::Replaced).
+    pub is_referred_to: bool,
 }
 
 pub struct Part {
@@ -46,26 +50,15 @@ pub enum Kind {
     Groups(Box<Groups>),
     Window(Box<Partitions>),
     First(First),
+    Units(Box<Units>),
 }
 
 /// A node's rows under a scenario.
 pub enum Now {
     Same,
-    Changed(Change),
+    Changed(Box<Change>),
     /// So much differs that the numbers are of no use. This ordinary plan, over the earlier nodes, gives the rows.
     Replaced(Plan),
-}
-
-pub struct Change {
-    /// The baseline's rows, with their new values. Those that are gone have their old ones.
-    pub table: Table,
-    /// The columns in which any differs.
-    pub altered: Columns,
-    /// These two ascend, and have no row in common.
-    pub rows: Vec<u32>,
-    pub gone: Vec<u32>,
-    /// New rows, whose numbers follow the baseline's.
-    pub tail: Table,
 }
 
 pub fn source_of(id: NodeId) -> Source {
@@ -100,7 +93,16 @@ impl Node {
     pub fn of_parts(plan: Plan, parts: Vec<Part>, kind: Kind, fresh: &mut Fresh) -> Node {
         let inputs = plan.sources().iter().filter_map(node_of).collect();
         let columns = Vec::from_iter(Columns::from_iter(plan.columns()));
-        Node { plan, inputs, columns, table: None, number: fresh.column(Type::Int8), parts, kind }
+        Node {
+            plan,
+            inputs,
+            columns,
+            table: None,
+            number: fresh.column(Type::Int8),
+            parts,
+            kind,
+            is_referred_to: false,
+        }
     }
 
     /// Only stored terms have none, and a node that reads its input by rows makes them one.
@@ -124,6 +126,7 @@ impl Node {
             Kind::Groups(groups) => groups.size_bytes(),
             Kind::Window(partitions) => partitions.size_bytes(),
             Kind::First(first) => first.size_bytes(),
+            Kind::Units(units) => units.size_bytes(),
         };
         let part = |part: &Part| packed_bytes(&part.numbers) + size_of_val(&part.live.strips[..]);
         own + self.table.as_ref().map_or(0, Table::size_bytes) + self.parts.iter().map(part).sum::<usize>()
@@ -143,32 +146,14 @@ impl Kind {
             Kind::Groups(_) => "groups",
             Kind::Window(_) => "window",
             Kind::First(_) => "first rows",
+            Kind::Units(_) => "by units",
         }
-    }
-}
-
-impl Change {
-    /// Of these rows at the baseline, so far in nothing.
-    pub fn none(base: &Table) -> Change {
-        Change { table: base.clone(), altered: Columns::new(), rows: vec![], gone: vec![], tail: Table::new(0) }
-    }
-
-    /// Gives a column these values in all the baseline's rows.
-    pub fn replace(&mut self, column: Column, values: Vector) {
-        self.table = self.table.renamed(&|own| if own == column { vec![] } else { vec![own] });
-        self.table.columns.push((column, values));
-        self.table.distinct = false;
-        self.altered.insert(column);
-    }
-
-    pub fn count(&self) -> usize {
-        self.rows.len() + self.gone.len() + self.tail.rows
     }
 }
 
 impl From<Change> for Now {
     fn from(change: Change) -> Now {
-        if change.count() == 0 { Now::Same } else { Now::Changed(change) }
+        if change.count() == 0 { Now::Same } else { Now::Changed(change.into()) }
     }
 }
 

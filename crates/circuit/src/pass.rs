@@ -1,19 +1,27 @@
 //! Operators that work row by row, from one node to another, as plans for the term executor.
 
-use algebra::{JoinKey, JoinKind, Plan, build, prune};
+use std::sync::Arc;
+
+use algebra::{JoinKey, JoinKind, Plan, Source, build, prune};
 use exact::{Column, Columns, Expr, Result};
+use keys::index::Index;
 use keys::ranks::ABSENT;
 use term_executor::Inputs;
 use term_executor::factored::{Frame, RowSet, StoredColumn, Table};
 
 use crate::link::Link;
 use crate::marks::Marks;
-use crate::node::{NodeId, PASS_SOURCE, scan};
+use crate::node::{Node, NodeId, PASS_SOURCE, scan, source_of};
 use crate::scene::{Scene, View, computed, number_vector};
+use crate::tables::joined;
+use crate::values::{ascending, look_up};
 
-/// Marked rows are copied into one table if they are no more than so many for each segment, or one in so many of a table's.
-const GATHERED_ROWS_A_PART: usize = 1 << 12;
+/// Marked rows are copied into one table if they are no more than one in so many of a table's, or of stored terms.
 const GATHERED_ONE_IN: usize = 4;
+const GATHERED_TERMS_ONE_IN: usize = 12;
+/// A right side with so many rows, and so many times those of the left, is first cut down to their partners.
+const SEARCHED_PARTNERS_MIN: usize = 1 << 10;
+const PARTNERS_A_ROW_MIN: usize = 4;
 
 #[derive(Clone)]
 pub struct Pass {
@@ -36,7 +44,10 @@ pub struct Probe {
     pub keys: Vec<JoinKey>,
     /// The conditions that are no keys.
     pub rest: Vec<Expr>,
-    /// Whether no two of the right side's rows have the same keys, at the baseline.
+    /// Of the right side's keys at the baseline.
+    pub index: Arc<Index>,
+    pub index_bytes: usize,
+    /// Whether no two rows there have the same.
     pub is_unique: bool,
     pub link: Option<Link>,
 }
@@ -134,8 +145,14 @@ impl Pass {
         (0..self.steps.len()).try_fold(self.scan(way, scene), |plan, at| self.step(at, plan, way, scene))
     }
 
-    /// Those of the steps before `end` that these columns come from.
-    fn steps_behind(&self, end: usize, mut wanted: Columns, way: Way) -> Vec<usize> {
+    /// The columns of the source that these come from, at the baseline.
+    pub fn source_of(&self, wanted: Columns, from: &Node) -> Columns {
+        let (_, read) = self.behind(self.steps.len(), wanted, Way::BY_VALUE);
+        from.columns.iter().copied().filter(|column| read.contains(column)).collect()
+    }
+
+    /// Those of the steps before `end` that these columns come from, and all the columns that they do.
+    fn behind(&self, end: usize, mut wanted: Columns, way: Way) -> (Vec<usize>, Columns) {
         let mut steps = vec![];
         for (at, step) in self.steps[..end].iter().enumerate().rev() {
             let is_in_source = way.links.get(at) == Some(&true)
@@ -156,18 +173,18 @@ impl Pass {
             }
             steps.insert(0, at);
         }
-        steps
+        (steps, wanted)
     }
 
     /// At the baseline: the rows that come to the step at `end`, and perhaps others, with these columns.
     pub fn slice(&self, end: usize, wanted: Columns, way: Way, scene: &mut Scene) -> Result<Plan> {
-        let steps = self.steps_behind(end, wanted, way);
+        let (steps, _) = self.behind(end, wanted, way);
         steps.into_iter().try_fold(self.scan(way, scene), |plan, at| self.step(at, plan, way, scene))
     }
 
     /// Likewise, but just one row for each of the source's. None if those columns may have several values for one.
     pub fn slice_by_row(&self, end: usize, wanted: Columns, way: Way, scene: &mut Scene) -> Result<Option<Plan>> {
-        let steps = self.steps_behind(end, wanted, way);
+        let (steps, _) = self.behind(end, wanted, way);
         if steps.iter().any(|at| self.steps[*at].fans_out()) {
             return Ok(None);
         }
@@ -184,19 +201,83 @@ impl Pass {
     }
 
     /// Runs a plan that was made for this way. Other nodes are read whole, unless they are `given`.
-    pub fn run(&self, plan: Plan, picked: Picked, way: Way, given: Inputs, scene: &mut Scene) -> Result<Vec<Table>> {
-        let plan = prune(plan);
-        let inputs = self.inputs(&plan, picked, way, given, scene)?;
-        scene.runner.tables(&plan, &inputs)
+    pub fn run(
+        &self,
+        plan: Plan,
+        picked: Picked,
+        way: Way,
+        mut given: Inputs,
+        scene: &mut Scene,
+    ) -> Result<Vec<Table>> {
+        let (plan, rows) = (prune(plan), self.count(picked, scene));
+        let sources = plan.sources();
+        for (at, probe) in self.steps.iter().enumerate().filter_map(|(at, step)| Some((at, step.probe.as_ref()?))) {
+            let (source, partners) = (source_of(probe.right), scene.nodes[probe.right].rows());
+            let are_many = partners >= scene.thresholds().shrink(SEARCHED_PARTNERS_MIN).max(rows * PARTNERS_A_ROW_MIN);
+            if are_many
+                && !probe.keys.is_empty()
+                && sources.contains(&source)
+                && !given.contains_key(&source)
+                && !probe.keys.iter().any(|key| scene.has_new_parameter(&key.right))
+            {
+                let mut own = self.partners((at, probe), picked, way, given.clone(), scene)?;
+                given.append(&mut own);
+            }
+        }
+        self.run_as_given(&plan, picked, way, given, scene)
+    }
+
+    fn count(&self, picked: Picked, scene: &Scene) -> usize {
+        match picked {
+            Picked::Marked(marks) => marks.count(),
+            Picked::Tail => scene.change(self.from).map_or(0, |change| change.tail.rows),
+        }
+    }
+
+    /// Those rows of a join's right side that the picked rows may match, in the place of all.
+    fn partners(
+        &self,
+        (at, probe): (usize, &Probe),
+        picked: Picked,
+        way: Way,
+        given: Inputs,
+        scene: &mut Scene,
+    ) -> Result<Inputs> {
+        let mut plan = (0..at).try_fold(self.scan(way, scene), |plan, at| self.step(at, plan, way, scene))?;
+        let (mut names, mut firsts) = (vec![], vec![]);
+        for key in &probe.keys {
+            let value = algebra::with_parameters(&key.left, &scene.edits(way.view).parameters)?;
+            names.push(build::name(&mut plan, value, &mut scene.fresh));
+        }
+        for table in self.run_as_given(&prune(plan.keep(names.clone())), picked, way, given, scene)? {
+            firsts.extend(look_up(&probe.index, &table, &names).into_iter().filter(|row| *row != ABSENT));
+        }
+        let count = scene.nodes[probe.right].rows();
+        let mut rows =
+            Vec::from_iter(ascending(firsts, count).into_iter().flat_map(|first| probe.index.rows_from(first)));
+        let change = scene.change(probe.right).filter(|_| way.view == View::After);
+        if let Some(change) = change {
+            let has_other_keys = probe.keys.iter().any(|key| !key.right.columns().is_disjoint(&change.altered));
+            rows.extend(change.rows.iter().filter(|_| has_other_keys));
+            rows.retain(|row| change.gone.binary_search(row).is_err());
+        }
+        Ok(scene.only(probe.right, &[(way.view, ascending(rows, count))]))
+    }
+
+    fn run_as_given(
+        &self,
+        plan: &Plan,
+        picked: Picked,
+        way: Way,
+        given: Inputs,
+        scene: &mut Scene,
+    ) -> Result<Vec<Table>> {
+        let inputs = self.inputs(plan, picked, way, given, scene)?;
+        scene.runner.tables(plan, &inputs)
     }
 
     pub fn inputs(&self, plan: &Plan, picked: Picked, way: Way, mut given: Inputs, scene: &Scene) -> Result<Inputs> {
-        let mut columns = vec![];
-        plan.walk(&mut |operator| {
-            if matches!(operator, Plan::Scan { source, .. } if *source == PASS_SOURCE) {
-                columns = operator.columns();
-            }
-        });
+        let columns = scanned(plan, &PASS_SOURCE);
         let wanted = columns.iter().copied().collect();
         let frames = match picked {
             Picked::Tail => vec![scene.tail(self.from, &wanted).into()],
@@ -213,9 +294,8 @@ impl Pass {
     }
 
     fn is_better_gathered(&self, marks: &Marks, scene: &Scene) -> bool {
-        let (from, parts) = (&scene.nodes[self.from], marks.parts().count());
-        let are_few = marks.count() * GATHERED_ONE_IN <= from.rows();
-        are_few && (from.table.is_some() || marks.count() <= parts * scene.thresholds().shrink(GATHERED_ROWS_A_PART))
+        let from = &scene.nodes[self.from];
+        marks.count() * if from.table.is_some() { GATHERED_ONE_IN } else { GATHERED_TERMS_ONE_IN } <= from.rows()
     }
 
     fn in_place(&self, part: usize, rows: &RowSet, way: Way, columns: &Columns, scene: &Scene) -> Result<Frame> {
@@ -241,7 +321,7 @@ impl Pass {
                 let frame = scene.runner.narrowed(scene.frame(self.from, part, way.view, &own)?, rows);
                 scene.runner.settled(frame, &own)
             };
-            Table::concat(marks.parts().map(settled).collect::<Result<_>>()?, &own)
+            marks.copy_of_terms(&own, || Ok(joined(marks.parts().map(settled).collect::<Result<_>>()?, &own)))?
         };
         for (probe, link) in self.linked(way) {
             link.add_to_gathered(&mut table, &places, (probe, way.view), columns, scene);
@@ -273,11 +353,11 @@ impl Pass {
             let value = algebra::with_parameters(value, &scene.edits(View::Before).parameters)?;
             names.push(build::name(&mut plan, value, &mut scene.fresh));
         }
-        let plan = plan.keep(names.iter().copied().chain([from.number]).collect());
+        let plan = prune(plan.keep(names.iter().copied().chain([from.number]).collect()));
         let mut numbers = vec![ABSENT; from.end()];
         for part in 0..from.parts.len() {
             let marks = Marks::of_part(from, part);
-            let tables = match self.run(plan.clone(), Picked::Marked(&marks), way, Inputs::new(), scene) {
+            let tables = match self.run_as_given(&plan, Picked::Marked(&marks), way, Inputs::new(), scene) {
                 Err(error) if error.code.may_depend_on_rows() => return Ok(None),
                 tables => tables?,
             };
@@ -290,6 +370,18 @@ impl Pass {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.steps.iter().filter_map(|step| step.probe.as_ref()?.link.as_ref()).map(Link::size_bytes).sum()
+        let bytes = |probe: &Probe| probe.index_bytes + probe.link.as_ref().map_or(0, Link::size_bytes);
+        self.steps.iter().filter_map(|step| step.probe.as_ref()).map(bytes).sum()
     }
+}
+
+/// The columns that a plan reads of a source.
+pub fn scanned(plan: &Plan, of: &Source) -> Vec<Column> {
+    let mut columns = vec![];
+    plan.walk(&mut |operator| {
+        if matches!(operator, Plan::Scan { source, .. } if source == of) {
+            columns = operator.columns();
+        }
+    });
+    columns
 }

@@ -10,11 +10,12 @@ use term_executor::Inputs;
 use term_executor::factored::Table;
 
 use crate::altered::Altered;
+use crate::change::Change;
 use crate::marks::Marks;
-use crate::node::{Change, Node};
+use crate::node::Node;
 use crate::pass::{Pass, Picked, Way};
 use crate::scene::{Scene, View};
-use crate::values::Comparison;
+use crate::tables::joined;
 
 /// All rows of a source are run once this share is marked.
 const MARKED_SHARE_MAX: f64 = 0.6;
@@ -41,9 +42,8 @@ fn run(pass: &Pass, marks: &Marks, way: Way, columns: &Columns, scene: &mut Scen
     let (number, partners) = (scene.nodes[pass.from].number, partners(pass, scene));
     let all: Columns = columns.iter().chain(&partners).copied().chain([number]).collect();
     let plan = pass.plan(way, scene)?.keep(all.iter().copied().collect());
-    let mut tables = pass.run(plan, Picked::Marked(marks), way, Inputs::new(), scene)?;
-    tables.retain(|table| table.rows > 0);
-    let table = Table::concat(tables, &all);
+    let tables = pass.run(plan, Picked::Marked(marks), way, Inputs::new(), scene)?;
+    let table = joined(tables, &all);
     let mut origins = lanes::map(&table.numbers(number), |row| u64::from(row) << u32::BITS).to_vec();
     for partner in partners {
         let Integers { values, nulls } = Integers::of(&table.vector(partner)).expect("they are numbers");
@@ -73,9 +73,9 @@ impl Rows {
                 origins.len() == from.end() && (0..).zip(&origins).all(|(row, it)| *it == row << u32::BITS);
             branches.push(Branch { pass, first, origins: (!is_one_each).then_some(origins) });
             first += table.rows as u32;
-            tables.extend((table.rows > 0).then_some(table));
+            tables.push(table);
         }
-        Ok((Table::concat(tables, columns), Rows(branches)))
+        Ok((joined(tables, columns), Rows(branches)))
     }
 
     pub fn patch(&self, node: &Node, scene: &mut Scene) -> Result<Change> {
@@ -92,8 +92,8 @@ impl Rows {
                 tails.extend(pass.run(plan, Picked::Tail, Way::BY_VALUE, Inputs::new(), scene)?);
             }
         }
-        tails.retain(|table| table.rows > 0);
-        Ok(Change { tail: Table::concat(tails, &columns), ..change })
+        change.tail = joined(tails, &columns);
+        Ok(change)
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -145,14 +145,9 @@ impl Branch {
             }
             added.extend(place as u32..new.len() as u32);
         }
-        let mut comparison = Comparison::new(change, &kept);
-        for column in compared.iter().copied().filter(|_| !kept.is_empty()) {
-            comparison.column(
-                column,
-                if kept.len() == now.rows { now.vector(column) } else { now.vector_at(column, &places) },
-            );
-        }
-        comparison.finish();
+        let values =
+            |column: Column| if kept.len() == now.rows { now.vector(column) } else { now.vector_at(column, &places) };
+        change.compare(&kept, compared.iter().filter(|_| !kept.is_empty()).map(|column| (*column, values(*column))));
         Ok(now.take(&added))
     }
 

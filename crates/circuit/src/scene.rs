@@ -7,9 +7,10 @@ use exact::{Code, Column, Columns, Error, Expr, Result, Type, Vector, lanes};
 use term_executor::factored::{Frame, RowSet, Runner, Table};
 use term_executor::{Batch, Computed, Inputs, Limits, Outcome, Part};
 
-use crate::node::{Change, Kind, Node, NodeId, Now, node_of, source_of};
+use crate::change::{Change, difference};
+use crate::node::{Kind, Node, NodeId, Now, node_of, source_of};
 use crate::report::{Report, Work};
-use crate::values::difference;
+use crate::tables::{frame_of, joined};
 
 /// A node that is run whole is compared with its baseline if that has no more rows. A larger one is left to its reader.
 const COMPARED_ROWS_MAX: usize = 1 << 12;
@@ -59,9 +60,10 @@ impl<'a> Scene<'a> {
         self.now.get(id)?.change()
     }
 
-    /// The rows that a node has at the baseline, with their values in this view.
-    pub fn table(&self, id: NodeId, view: View) -> &Table {
-        self.change(id).filter(|_| view == View::After).map_or_else(|| self.nodes[id].base(), |change| &change.table)
+    /// Those of the columns that a node in memory has, in all the baseline's rows, with their values in this view.
+    pub fn table(&self, id: NodeId, view: View, columns: &Columns) -> Table {
+        let change = self.change(id).filter(|_| view == View::After);
+        change.map_or_else(|| self.nodes[id].base().project(columns), |change| change.whole(columns))
     }
 
     /// Whether it has a parameter that the scenario has set.
@@ -71,7 +73,7 @@ impl<'a> Scene<'a> {
     }
 
     /// Whether the scenario acts on one of the plan's own operators.
-    fn acts_on(&self, plan: &Plan) -> bool {
+    pub fn acts_on(&self, plan: &Plan) -> bool {
         plan.contains(&|operator| match operator {
             Plan::Vary { vary, .. } => self.edits.at(vary).next().is_some(),
             Plan::Scan { source: Source::Inserted(table), .. } => self.edits.inserted.contains_key(table),
@@ -98,6 +100,7 @@ impl<'a> Scene<'a> {
             Kind::Rows(rows) => Some(rows.patch(node, self)?),
             Kind::Groups(groups) => groups.patch(node, self)?,
             Kind::Window(partitions) => partitions.patch(node, self)?,
+            Kind::Units(units) => units.patch(node, self)?,
             Kind::First(first) => Some(first.patch(node, self)?),
         };
         let now = patched.map_or_else(|| self.run_whole(node), |change| Ok(change.into()))?;
@@ -113,7 +116,8 @@ impl<'a> Scene<'a> {
 
     fn run_whole(&mut self, node: &Node) -> Result<Now> {
         let plan = self.whole(&node.plan, View::After)?;
-        if !node.inputs.is_empty() && node.rows() > self.thresholds().shrink(COMPARED_ROWS_MAX) {
+        if !node.inputs.is_empty() && !node.is_referred_to && node.rows() > self.thresholds().shrink(COMPARED_ROWS_MAX)
+        {
             return Ok(Now::Replaced(plan));
         }
         self.recomputed += node.inputs.iter().map(|input| self.nodes[*input].rows()).sum::<usize>();
@@ -142,7 +146,7 @@ impl<'a> Scene<'a> {
 
     pub fn run(&mut self, plan: Plan, view: View, given: Inputs) -> Result<Table> {
         let plan = prune(plan);
-        Ok(Table::concat(self.run_in_parts(&plan, view, given)?, &plan.columns().into_iter().collect()))
+        Ok(joined(self.run_in_parts(&plan, view, given)?, &plan.columns().into_iter().collect()))
     }
 
     /// The rows of an open plan at the baseline.
@@ -199,17 +203,23 @@ impl<'a> Scene<'a> {
                 };
                 terms.frame(&Vec::from_iter(stored.iter().copied().filter(|(_, column)| columns.contains(column))))?
             }
-            _ => self.table(id, view).project(columns).into(),
+            _ => frame_of(self.table(id, view, columns)),
         };
-        if columns.contains(&node.number) {
-            frame.add_stored(node.number, &node.parts[part].numbers);
+        match columns.get(&node.number) {
+            Some(number) if frame.rows == 0 => frame.add_vector(*number, number_vector(&[])),
+            Some(number) => frame.add_stored(*number, &node.parts[part].numbers),
+            None => {}
         }
         Ok(frame)
     }
 
     /// Likewise in some of the baseline's rows, of a node that is in memory.
     pub fn some_rows(&self, id: NodeId, view: View, rows: &[u32], columns: &Columns) -> Table {
-        with_numbers(self.table(id, view).project(columns).take(rows), self.nodes[id].number, rows, columns)
+        let table = match self.change(id).filter(|_| view == View::After) {
+            Some(change) => change.take(rows, columns),
+            None => self.nodes[id].base().project(columns).take(rows),
+        };
+        with_numbers(table, self.nodes[id].number, rows, columns)
     }
 
     /// Likewise in its new rows, of which there are some.
@@ -219,20 +229,27 @@ impl<'a> Scene<'a> {
         with_numbers(tail.project(columns), node.number, &numbers, columns)
     }
 
-    /// The rows of a changed node that differ, as they are in a view, in the place of all its rows.
+    /// The rows of a changed node that differ, as they are in some views, in the place of all its rows.
     pub fn changed_only(&self, id: NodeId, views: &[View]) -> Inputs {
-        let (node, change) = (&self.nodes[id], self.change(id).expect("it has changed"));
+        let change = self.change(id).expect("it has changed");
+        let rows = |view: &View| match view {
+            View::Before => (*view, [&change.rows[..], &change.gone].concat()),
+            View::After => (*view, change.rows.clone()),
+        };
+        self.only(id, &Vec::from_iter(views.iter().map(rows)))
+    }
+
+    /// Some of a node's rows in some views, and with [`View::After`] its new ones, in the place of all its rows.
+    pub fn only(&self, id: NodeId, rows: &[(View, Vec<u32>)]) -> Inputs {
+        let node = &self.nodes[id];
         let columns: Columns = node.columns.iter().copied().chain([node.number]).collect();
+        let has_tail = self.change(id).is_some_and(|change| change.tail.rows > 0);
         let mut tables = vec![];
-        for view in views {
-            tables.push(self.some_rows(id, *view, &change.rows, &columns));
-            match view {
-                View::Before => tables.push(self.some_rows(id, *view, &change.gone, &columns)),
-                View::After => tables.extend((change.tail.rows > 0).then(|| self.tail(id, &columns))),
-            }
+        for (view, rows) in rows {
+            tables.push(self.some_rows(id, *view, rows, &columns));
+            tables.extend((has_tail && *view == View::After).then(|| self.tail(id, &columns)));
         }
-        tables.retain(|table| table.rows > 0);
-        let frames = vec![Table::concat(tables, &columns).into()];
+        let frames = vec![joined(tables, &columns).into()];
         Inputs::from([(source_of(id), computed(frames, &Vec::from_iter(columns)))])
     }
 

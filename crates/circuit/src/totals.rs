@@ -41,7 +41,7 @@ fn call<const N: usize>(function: Function, args: [Expr; N]) -> Result<Expr> {
     Expr::call(function, args.into())
 }
 
-fn or_zero(value: Expr) -> Result<Expr> {
+pub fn or_zero(value: Expr) -> Result<Expr> {
     let zero = Expr::integer(0).cast(value.ty())?;
     Ok(Expr::Call { function: Function::Coalesce, ty: value.ty(), args: vec![value, zero] })
 }

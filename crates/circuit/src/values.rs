@@ -1,11 +1,10 @@
 //! Comparing and overwriting columns. Values differ unless they are identical: 1.0 differs from 1.00.
 
-use arrow::buffer::BooleanBuffer;
-use exact::{Column, Columns, Data, Vector, lanes};
+use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use exact::{Column, Data, Vector, lanes};
 use keys::index::Index;
 use term_executor::factored::Table;
-
-use crate::node::Change;
 
 pub fn differing(a: &Vector, b: &Vector) -> BooleanBuffer {
     let values = match (&a.data, &b.data) {
@@ -51,55 +50,30 @@ fn spread(value: &exact::Value, constant: &Vector) -> Vector {
 
 /// The same, but with these values in these rows.
 pub fn overwritten(base: &Vector, rows: &[u32], values: &Vector) -> Vector {
-    if let (Data::Narrow { values: old, min, max }, Data::Narrow { values: new, min: least, max: most }) =
-        (&base.data, &values.data)
-        && base.nulls.is_none()
-        && values.nulls.is_none()
-    {
-        let mut all = old.to_vec();
-        rows.iter().zip(new).for_each(|(row, value)| all[*row as usize] = *value);
-        return Vector {
-            data: Data::Narrow { values: all.into(), min: *min.min(least), max: *max.max(most) },
-            ..base.clone()
-        };
+    let nulls = || {
+        base.validity().or(values.validity())?;
+        let mut present = BooleanBufferBuilder::new(base.len);
+        present.append_buffer(&base.present());
+        rows.iter().zip(&values.present()).for_each(|(row, is_present)| present.set_bit(*row as usize, is_present));
+        Some(NullBuffer::new(present.finish())).filter(|nulls| nulls.null_count() > 0)
+    };
+    match (&base.data, &values.data) {
+        _ if rows.is_empty() => return base.clone(),
+        (Data::Narrow { values: old, min, max }, Data::Narrow { values: new, min: least, max: most }) => {
+            let mut all = old.to_vec();
+            rows.iter().zip(new).for_each(|(row, value)| all[*row as usize] = *value);
+            let data = Data::Narrow { values: all.into(), min: *min.min(least), max: *max.max(most) };
+            return Vector { data, nulls: nulls(), ..*base };
+        }
+        (Data::Scaled(_), Data::Scaled(_)) if let Some([old, new]) = at_one_scale(base, values) => {
+            return Vector::scaled(overwritten(&old.0, rows, &new.0), overwritten(&old.1, rows, &new.1), nulls());
+        }
+        (Data::Constant(old), Data::Constant(new)) if old == new && nulls().is_none() => return base.clone(),
+        _ => {}
     }
     let mut places = Vec::from_iter(0..base.len as u32);
     rows.iter().zip(base.len as u32..).for_each(|(row, place)| places[*row as usize] = place);
     Vector::concat(&[base.clone(), values.clone()], base.ty).take(&places)
-}
-
-/// A change in the making, whose rows are compared a column at a time.
-pub struct Comparison<'a> {
-    change: &'a mut Change,
-    /// In any order.
-    rows: &'a [u32],
-    is_all: bool,
-    differ: BooleanBuffer,
-}
-
-impl<'a> Comparison<'a> {
-    pub fn new(change: &'a mut Change, rows: &'a [u32]) -> Comparison<'a> {
-        let is_all = rows.len() == change.table.rows && rows.is_sorted();
-        Comparison { change, rows, is_all, differ: BooleanBuffer::new_unset(rows.len()) }
-    }
-
-    /// Takes in the values that a column now has in its rows.
-    pub fn column(&mut self, column: Column, values: Vector) {
-        let table = &self.change.table;
-        let old = if self.is_all { table.vector(column) } else { table.vector_at(column, self.rows) };
-        let differ = differing(&old, &values);
-        if differ.count_set_bits() > 0 {
-            let all = if self.is_all { values } else { overwritten(&table.vector(column), self.rows, &values) };
-            self.change.replace(column, all);
-            self.differ = &self.differ | &differ;
-        }
-    }
-
-    pub fn finish(self) {
-        let mut rows = lanes::take(self.rows, &lanes::set_places(&self.differ), 0).to_vec();
-        rows.append(&mut self.change.rows);
-        self.change.rows = ascending(rows, self.change.table.rows);
-    }
 }
 
 /// Each of some numbers below `count`, once and in order.
@@ -120,34 +94,6 @@ pub fn bits_of(numbers: &[u32], count: usize) -> BooleanBuffer {
     let mut words = vec![0_u64; count.div_ceil(64)];
     numbers.iter().for_each(|number| words[*number as usize / 64] |= 1 << (number % 64));
     BooleanBuffer::new(words.into(), 0, count)
-}
-
-/// How some rows differ from a baseline's, where nothing is known of where either came from.
-pub fn difference(base: &Table, now: Table, columns: &Columns) -> Change {
-    if base.rows == now.rows {
-        let (mut change, all) = (Change::none(base), Vec::from_iter(0..base.rows as u32));
-        let mut comparison = Comparison::new(&mut change, &all);
-        columns.iter().for_each(|column| comparison.column(*column, now.vector(*column)));
-        comparison.finish();
-        // Where every column differs, the rows have probably only come in another order.
-        if change.altered.len() < columns.len() || change.rows.len() <= 1 {
-            return change;
-        }
-    }
-    let classes = Table::concat(vec![base.clone(), now.clone()], columns).classes(columns);
-    let (ids, mut surplus) = (classes.all_ids(), vec![0_i64; classes.keys.rows]);
-    let (old, new) = ids.split_at(base.rows);
-    old.iter().for_each(|id| surplus[*id as usize] += 1);
-    new.iter().for_each(|id| surplus[*id as usize] -= 1);
-    let mut unmatched = |ids: &[u32], sign: i64| {
-        let mut is_unmatched = |id: u32| {
-            let is_surplus = surplus[id as usize] * sign > 0;
-            surplus[id as usize] -= sign * i64::from(is_surplus);
-            is_surplus
-        };
-        Vec::from_iter((0..).zip(ids).filter(|(_, id)| is_unmatched(**id)).map(|(row, _)| row))
-    };
-    Change { gone: unmatched(old, 1), tail: now.take(&unmatched(new, -1)), ..Change::none(base) }
 }
 
 /// Finds the rows of a table by these keys, among which NULL is a value like any other.

@@ -7,9 +7,11 @@ use exact::{Column, Columns, Expr, Result, SortedRows, Vector, lanes};
 use keys::index::Index;
 use term_executor::factored::Table;
 
-use crate::node::{Change, Node, NodeId};
+use crate::change::Change;
+use crate::node::{Node, NodeId};
 use crate::scene::Scene;
-use crate::values::{Comparison, ascending, bits_of, index, index_bytes, look_up};
+use crate::tables::joined;
+use crate::values::{ascending, bits_of, index, index_bytes, look_up};
 
 pub struct Partitions {
     input: NodeId,
@@ -68,9 +70,7 @@ impl Partitions {
     pub fn patch(&self, node: &Node, scene: &mut Scene) -> Result<Option<Change>> {
         let has_new_parameter = node.plan.exprs().into_iter().any(|expr| scene.has_new_parameter(expr));
         let Some(below) = scene.change(self.input).filter(|_| !has_new_parameter) else { return Ok(None) };
-        let mut change = Change { rows: below.rows.clone(), gone: below.gone.clone(), ..Change::none(node.base()) };
-        below.altered.iter().for_each(|column| change.replace(*column, below.table.vector(*column)));
-
+        let mut change = below.of(node.base());
         let sort_keys = self.window.sort_keys();
         let is_reordered = below.tail.rows > 0 || sort_keys.iter().any(|key| below.altered.contains(&key.column));
         let has_same_rows = !is_reordered && below.gone.is_empty();
@@ -88,12 +88,19 @@ impl Partitions {
         if !is_all || window.calls.iter().any(|(_, call)| call.frame.measures_keys()) {
             read.extend(sort_keys.iter().map(|key| key.column));
         }
-        let mut sorted = below.table.project(&read).take(&rows);
-        if below.tail.rows > 0 {
-            sorted = Table::concat(vec![sorted, below.tail.project(&read)], &read);
-            rows.extend(self.order.len() as u32..(self.order.len() + below.tail.rows) as u32);
-        }
+        let mut moved = vec![];
         if is_reordered {
+            let changed = bits_of(&below.rows, self.order.len());
+            moved.extend(rows.extract_if(.., |row| changed.value(*row as usize)));
+        }
+        let mut sorted = below.take(&rows, &read);
+        if is_reordered {
+            // The others are still in order, so these are sorted by themselves and then merged in.
+            let own = joined(vec![below.take(&moved, &read), below.tail.project(&read)], &read);
+            moved.extend(self.order.len() as u32..(self.order.len() + below.tail.rows) as u32);
+            let order = own.order(&sort_keys)?;
+            rows.extend(lanes::take(&moved, &order, 0).iter());
+            sorted = joined(vec![sorted, own.take(&order)], &read);
             let order = sorted.order(&sort_keys)?;
             (sorted, rows) = (sorted.take(&order), lanes::take(&rows, &order, 0).to_vec());
         }
@@ -113,15 +120,15 @@ impl Partitions {
             (old_places, rows) = (Some(places), old);
         }
         let recomputed = rows.len() + tail.rows;
-        let mut comparison = Comparison::new(&mut change, &rows);
+        let mut columns = vec![];
         for ((column, _), values) in window.calls.iter().zip(values) {
             tail.columns.push((*column, values.take(&new_places)));
-            comparison
-                .column(*column, old_places.as_ref().map_or_else(|| values.clone(), |places| values.take(places)));
+            columns.push((*column, old_places.as_ref().map_or_else(|| values.clone(), |places| values.take(places))));
         }
-        comparison.finish();
+        change.compare(&rows, columns);
+        change.tail = tail;
         scene.recomputed += recomputed;
-        Ok(Some(Change { tail, ..change }))
+        Ok(Some(change))
     }
 
     /// The baseline's rows that stay, of all partitions that have had or now have a changed row. They are in their old order.
@@ -129,7 +136,7 @@ impl Partitions {
         let (keys, count): (&[Column], _) = (&self.window.partition, self.starts.len() - 1);
         let mut touched = lanes::take(&self.partitions, &[&below.rows[..], &below.gone].concat(), 0).to_vec();
         let have_moved = keys.iter().any(|key| below.altered.contains(key));
-        let moved = have_moved.then(|| below.table.project(&keys.iter().copied().collect()).take(&below.rows));
+        let moved = have_moved.then(|| below.take(&below.rows, &keys.iter().copied().collect()));
         for rows in moved.iter().chain([&below.tail]).filter(|rows| rows.rows > 0 && count > 0) {
             let firsts = || {
                 base.project(&keys.iter().copied().collect()).take(&lanes::take(&self.order, &self.starts[..count], 0))

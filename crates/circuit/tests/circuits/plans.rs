@@ -274,7 +274,8 @@ impl Drawer {
     /// No call depends on the order of peers.
     fn window(&mut self, plan: Plan) -> Plan {
         let (columns, count) = (plan.columns(), self.rng.random_range(0..3));
-        let partition = columns.iter().copied().filter(|column| !column.ty.has_synonyms()).choose_multiple(&mut self.rng, count);
+        let partition =
+            columns.iter().copied().filter(|column| !column.ty.has_synonyms()).choose_multiple(&mut self.rng, count);
         let order = self.sort_keys(&columns, 1 + count % 2);
         let sum = Aggregate::new(Fold::Sum, self.number(&columns, true), false).unwrap();
         let calls = [
