@@ -92,10 +92,13 @@ impl Altered {
         let (has_gone, has_tail) = change.map_or((false, false), |it| (!it.gone.is_empty(), it.tail.rows > 0));
         self.columns.extend(change.iter().flat_map(|change| &change.altered));
         let is_altered = |expr: &Expr| self.is_among(&expr.columns());
-        let has_other_partners = has_tail
-            || has_new_parameter
-            || probe.keys.iter().any(|key| is_altered(&key.left) || is_altered(&key.right));
-        let has_other_matches = has_other_partners || has_gone || probe.rest.iter().any(is_altered);
+        let has_other_keys = probe.keys.iter().any(|key| is_altered(&key.left) || is_altered(&key.right));
+        let has_other_tests = probe.rest.iter().any(is_altered);
+        // A test of existence may have further partners, of which the link knows nothing.
+        let is_link_lost = probe.link.as_ref().is_some_and(|link| link.has_all_tested)
+            && (has_other_tests || (has_gone && probe.kind.is_existence_test()));
+        let has_other_partners = has_tail || has_new_parameter || has_other_keys || is_link_lost;
+        let has_other_matches = has_other_partners || has_gone || has_other_tests;
         match probe.kind {
             JoinKind::Mark(column) => self.columns.extend(has_other_matches.then_some(column)),
             kind => {

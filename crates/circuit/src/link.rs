@@ -1,6 +1,7 @@
 //! Each source row's one partner in a join, found once.
 //!
-//! While a scenario leaves the keys of both sides alone, the right side is a dimension of the source, and nothing is looked up.
+//! While a scenario leaves the keys of both sides alone, the right side is a dimension of the source, and nothing is looked up. Where
+//! the keys leave several candidates and the other conditions one, as dates of validity do, it must leave those alone too.
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use keys::ranks::ABSENT;
 use term_executor::factored::{Codes, Frame, RowSet, Runs, StoredColumn, Table, numbers, rows_with};
 
 use crate::marks::Marks;
-use crate::node::Node;
+use crate::node::{Node, Part};
 use crate::pass::Probe;
 use crate::scene::{Scene, View};
 use crate::values::{ascending, bits_of};
@@ -26,11 +27,13 @@ pub struct Link {
     pub found: Column,
     /// Whether all have, at the baseline.
     pub is_total: bool,
-    parts: Arc<[Partners]>,
+    /// Whether the partners meet all conditions of the join, and not only its keys.
+    pub has_all_tested: bool,
+    pub parts: Arc<[Partners]>,
 }
 
 /// Those of one part of the source.
-struct Partners {
+pub struct Partners {
     codes: Codes,
     /// By code, a row of the right side or `ABSENT`. None if the codes are those rows.
     rows: Option<ScalarBuffer<u32>>,
@@ -39,7 +42,7 @@ struct Partners {
 impl Link {
     /// From the partner of each of the source's rows, among so many.
     pub fn new(partners: &[u32], from: &Node, right_rows: usize, scene: &mut Scene) -> Link {
-        let part = |part: &crate::node::Part| {
+        let part = |part: &Part| {
             let own = &partners[part.first as usize..][..part.rows()];
             if let Some(runs) = Runs::of_codes_if_long(own, RUN_ROWS_MIN) {
                 return Partners { codes: Runs::numbered(runs.ends).into(), rows: Some(runs.codes) };
@@ -55,7 +58,7 @@ impl Link {
             Partners { codes, rows: Some(rows) }
         };
         let (found, is_total) = (scene.fresh.column(Type::Bool), !partners.contains(&ABSENT));
-        Link { found, is_total, parts: from.parts.iter().map(part).collect() }
+        Link { found, is_total, has_all_tested: false, parts: from.parts.iter().map(part).collect() }
     }
 
     /// Whether any of these columns comes through it.

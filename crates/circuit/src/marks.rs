@@ -6,19 +6,21 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use algebra::{JoinKind, Plan, prune};
+use algebra::{JoinKind, Plan, prune, with_parameters};
 use exact::{Columns, Expr, Result};
 use term_executor::Inputs;
 use term_executor::factored::{Reached, RowSet, Table};
 
 use crate::altered::{Altered, Cause};
-use crate::node::{Node, scan, source_of};
+use crate::node::{Node, Part, scan, source_of};
 use crate::pass::{Pass, Picked, Probe, Way};
 use crate::scene::{Scene, View};
 use crate::values::{ascending, bits_of};
 
 /// A source of so few rows is run whole sooner than it is searched.
 const SEARCHED_ROWS_MIN: usize = 512;
+/// The values of so few changed partners are written into a join's conditions, which mostly leaves little of those.
+const SPELLED_PARTNERS_MAX: usize = 2;
 
 /// Some of a node's rows, by part. With the last copy that was made of them, if they are stored terms.
 #[derive(Clone)]
@@ -39,9 +41,19 @@ impl Marks {
         marks
     }
 
+    /// Some strips from all over it.
+    pub fn sample(node: &Node) -> Marks {
+        const STRIPS: usize = 32;
+        let of_part = |part: &Part| {
+            let every = (part.live.strips.len() * node.parts.len()).div_ceil(STRIPS).max(1);
+            RowSet::from(Vec::from_iter(part.live.strips.iter().copied().step_by(every)))
+        };
+        node.parts.iter().map(of_part).collect()
+    }
+
     /// From numbers that ascend.
     pub fn of_rows(node: &Node, mut rows: &[u32]) -> Marks {
-        let part = |part: &crate::node::Part| {
+        let part = |part: &Part| {
             let count = rows.partition_point(|row| ((row - part.first) as usize) < part.rows());
             let own = rows.split_off(..count).expect("it has so many");
             RowSet::of_rows(own.iter().map(|row| row - part.first))
@@ -130,7 +142,7 @@ impl Pass {
 
     fn where_holds(&self, at: usize, condition: &Expr, scene: &mut Scene) -> Result<Marks> {
         let links = self.links();
-        let way = Way { view: View::Before, links: &links, numbering: None };
+        let way = Way { view: View::Before, links: &links[..at], numbering: None };
         let rows = self.slice(at, condition.columns(), way, scene)?;
         self.reached(rows.filter(vec![condition.clone()]), way, Inputs::new(), scene)
     }
@@ -147,10 +159,25 @@ impl Pass {
         let matches_alike =
             scene.change(probe.right).is_some_and(|it| it.altered.is_disjoint(&read) && it.tail.rows == 0);
         let views = if matches_alike { &[View::Before][..] } else { &[View::Before, View::After] };
+        let given = scene.changed_only(probe.right, views);
+        if !probe.rest.is_empty() && scene.change(probe.right).is_some_and(|change| change.count() <= SPELLED_PARTNERS_MAX) {
+            let rows = scene.run(scan(source_of(probe.right), right.columns()), View::Before, given)?;
+            let mut marks = Marks::none(&scene.nodes[self.from]);
+            for row in 0..rows.rows {
+                let mut value = |part: &Expr| match *part {
+                    Expr::Column(own) if rows.has(own) => Some(Expr::Literal(rows.vector(own).value(row), own.ty)),
+                    _ => None,
+                };
+                let mut all = with_parameters(&Expr::all(on.clone()), &scene.edits(View::Before).parameters)?;
+                all.replace(&mut value);
+                marks = marks.or(&self.where_holds(at, &all.simplify()?, scene)?);
+            }
+            return Ok(marks);
+        }
         let changed = scan(source_of(probe.right), right.columns());
         let matching = self.slice(at, read, way, scene)?.join(JoinKind::Semi, changed, on.clone());
         let matching = scene.edits(View::Before).fill_operator(matching, &mut scene.fresh)?;
-        self.reached(matching, way, scene.changed_only(probe.right, views), scene)
+        self.reached(matching, way, given, scene)
     }
 
     fn linked_to_changed(&self, probe: &Probe, scene: &mut Scene) -> Result<Marks> {

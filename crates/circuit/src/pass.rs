@@ -3,18 +3,19 @@
 use std::sync::Arc;
 
 use algebra::{JoinKey, JoinKind, Plan, Source, build, prune};
-use exact::{Column, Columns, Expr, Result};
+use exact::{Code, Column, Columns, Expr, Result, lanes};
+use itertools::Itertools;
 use keys::index::Index;
 use keys::ranks::ABSENT;
 use term_executor::Inputs;
-use term_executor::factored::{Frame, RowSet, StoredColumn, Table};
+use term_executor::factored::{Dimension, Frame, RowSet, StoredColumn, Table};
 
 use crate::link::Link;
 use crate::marks::Marks;
 use crate::node::{Node, NodeId, PASS_SOURCE, scan, source_of};
 use crate::scene::{Scene, View, computed, number_vector};
 use crate::tables::joined;
-use crate::values::{ascending, look_up};
+use crate::values::{ascending, look_up, places_among};
 
 /// Marked rows are copied into one table if they are no more than one in so many of a table's, or of stored terms.
 const GATHERED_ONE_IN: usize = 4;
@@ -99,7 +100,7 @@ impl Step {
     /// Whether it may make several rows of one, at the baseline.
     pub fn fans_out(&self) -> bool {
         match &self.probe {
-            Some(probe) => !probe.is_unique && !probe.kind.is_existence_test(),
+            Some(probe) => !probe.is_unique && probe.link.is_none() && !probe.kind.is_existence_test(),
             None => matches!(self.operator, Plan::Series { .. }),
         }
     }
@@ -132,6 +133,7 @@ impl Pass {
                     JoinKind::Left => return Ok(input),
                     JoinKind::Anti => input.filter(vec![build::not(found)]),
                     JoinKind::Mark(column) => input.extend(*column, found),
+                    _ if link.has_all_tested => input.filter(vec![found]),
                     _ => input.filter([&[found], &rest[..]].concat()),
                 }
             }
@@ -327,8 +329,13 @@ impl Pass {
             link.add_to_gathered(&mut table, &places, (probe, way.view), columns, scene);
         }
         if let Some(Numbering { name, parts }) = way.numbering.filter(|it| columns.contains(&it.name)) {
-            let numbers = places.iter().flat_map(|(part, rows)| parts[*part].values.take(rows));
-            table.columns.push((*name, number_vector(&Vec::from_iter(numbers.map(|number| number as u32)))));
+            // As a dimension of those that occur, they need not be numbered again.
+            let numbers = marks.parts().flat_map(|(part, rows)| parts[part].values.read_strips(&rows.strips));
+            let numbers = Vec::from_iter(numbers.map(|number| number as u32));
+            let count = lanes::extremes(&numbers).1 as usize + 1;
+            let used = ascending(numbers.iter().copied().dedup().collect(), count);
+            let own = Table { distinct: true, ..Table::flat(used.len(), [(*name, number_vector(&used))]) };
+            table.dimensions.push(Dimension::new(places_among(&used, count)(&numbers).into(), own));
         }
         table.distinct = false;
         Ok(table)
@@ -367,6 +374,38 @@ impl Pass {
             }
         }
         Ok(Some(numbers))
+    }
+
+    /// By the number of each of the source's rows, its partner in a further join of this kind, or `ABSENT`. None if a row has several and
+    /// that matters, or as for [`Pass::number_rows`].
+    pub fn match_rows(&self, probe: &Probe, (right, on): (&Plan, &[Expr]), scene: &mut Scene) -> Result<Option<Vec<u32>>> {
+        let (from, partner, links) = (&scene.nodes[self.from], scene.nodes[probe.right].number, self.links());
+        let way = Way { view: View::Before, links: &links, numbering: None };
+        let Some(rows) = self.slice_by_row(self.steps.len(), on.iter().flat_map(Expr::columns).collect(), way, scene)? else {
+            return Ok(None);
+        };
+        let mut pairs = rows.join(JoinKind::Inner, right.clone(), on.to_vec());
+        if probe.kind.is_existence_test() && probe.rest.is_empty() {
+            let keys = Vec::from_iter(probe.keys.iter().map(|key| key.left.clone()));
+            return self.number_rows((self.steps.len(), &keys), |table, names| look_up(&probe.index, table, names), scene);
+        }
+        pairs = scene.edits(View::Before).fill_operator(pairs, &mut scene.fresh)?;
+        let (pairs, mut partners) = (prune(pairs.keep(vec![from.number, partner])), vec![ABSENT; from.end()]);
+        let parts = (0..from.parts.len()).map(|part| Marks::of_part(from, part));
+        for marks in [Marks::sample(from)].into_iter().chain(parts) {
+            let tables = match self.run_as_given(&pairs, Picked::Marked(&marks), way, Inputs::new(), scene) {
+                Err(error) if error.code.may_depend_on_rows() || error.code == Code::OUT_OF_MEMORY => return Ok(None),
+                tables => tables?,
+            };
+            for table in tables.iter().filter(|table| table.rows > 0) {
+                for (row, partner) in table.numbers(from.number).iter().zip(&table.numbers(partner)) {
+                    if ![ABSENT, *partner].contains(&std::mem::replace(&mut partners[*row as usize], *partner)) {
+                        return Ok(None);
+                    }
+                }
+            }
+        }
+        Ok(Some(partners))
     }
 
     pub fn size_bytes(&self) -> usize {

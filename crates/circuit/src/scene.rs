@@ -95,7 +95,7 @@ impl<'a> Scene<'a> {
         }
         let began = Instant::now();
         let patched = match &node.kind {
-            _ if inputs().any(|now| matches!(now, Now::Replaced(_))) => None,
+            _ if node.inputs.iter().any(|input| self.has_lost_its_numbers(*input)) => None,
             Kind::Terms | Kind::Plain => None,
             Kind::Rows(rows) => Some(rows.patch(node, self)?),
             Kind::Groups(groups) => groups.patch(node, self)?,
@@ -112,6 +112,12 @@ impl<'a> Scene<'a> {
         self.work.push(Work { node: id, kind, rows: node.rows() as u64, recomputed, changed, took: began.elapsed() });
         self.now.push(now);
         Ok(())
+    }
+
+    /// Whether it has been replaced, or has many rows and most of them are new.
+    fn has_lost_its_numbers(&self, id: NodeId) -> bool {
+        let rows = self.nodes[id].rows().max(self.thresholds().shrink(COMPARED_ROWS_MAX));
+        matches!(self.now[id], Now::Replaced(_)) || self.change(id).is_some_and(|change| change.tail.rows * 2 > rows)
     }
 
     fn run_whole(&mut self, node: &Node) -> Result<Now> {

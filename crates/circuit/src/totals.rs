@@ -2,7 +2,7 @@
 //!
 //! | Aggregate | Result | Not sure if |
 //! |---|---|---|
-//! | a count, an exact sum | before − removed + added | the removed rows had a sum's last place, and no added row has |
+//! | a count, an exact sum | before − removed + added | the removed rows had a sum's last place, and no other is known to |
 //! | an extreme | the better of before and added | the removed rows had it, and no added row reaches it |
 //! | a sum of floats or intervals | | any other value is left |
 //!
@@ -10,7 +10,7 @@
 
 use algebra::build::{choose, is_true, not};
 use arrow::buffer::BooleanBuffer;
-use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Vector};
+use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 
 use crate::values::differing;
 
@@ -19,22 +19,6 @@ pub struct Terms {
     pub before: Vector,
     pub removed: Vector,
     pub added: Vector,
-}
-
-/// The partial results of some parts, each with its groups among so many, as one for each group.
-pub fn merged<'a>(
-    aggregate: &Aggregate,
-    parts: impl Iterator<Item = (Vector, &'a [u32])>,
-    count: usize,
-) -> Result<Vector> {
-    let parts = Vec::from_iter(parts);
-    let in_order = parts.iter().flat_map(|(_, groups)| *groups).copied().eq(0..count as u32);
-    if in_order {
-        return Ok(Vector::concat(&Vec::from_iter(parts.into_iter().map(|(values, _)| values)), aggregate.ty));
-    }
-    let mut accumulator = Accumulator::new(&aggregate.merge(Expr::null(aggregate.ty)));
-    parts.iter().try_for_each(|(values, groups)| accumulator.update(values, groups, count))?;
-    accumulator.take(count)
 }
 
 fn call<const N: usize>(function: Function, args: [Expr; N]) -> Result<Expr> {
@@ -75,7 +59,15 @@ impl Terms {
         Ok(self.evaluate(&call(Function::Greater, [before, or_zero(removed)?])?)?.truths())
     }
 
-    /// Of any other aggregate: its results, and which of them are not sure.
+    /// Of a sum: the groups in which it showed so many places.
+    pub fn showed(&self, places: &Value) -> Result<BooleanBuffer> {
+        let [before, ..] = self.names();
+        let scale = call(Function::Scale, [before])?;
+        let places = Expr::Literal(places.clone(), scale.ty());
+        Ok(self.evaluate(&call(Function::Equal, [scale, places])?)?.truths())
+    }
+
+    /// Of any aggregate but a count: its results, and which of them are not sure.
     pub fn result(&self, aggregate: &Aggregate, have_others: &BooleanBuffer) -> Result<(Vector, BooleanBuffer)> {
         let ([before, removed, added], len) = (self.names(), self.before.len);
         let (values, unsure) = match aggregate.fold {
@@ -92,9 +84,10 @@ impl Terms {
                 let had_it = is_true(call(Function::Equal, [removed, before.clone()])?);
                 let is_lost = choose(had_it, not(is_true(call(better, [added, before])?)), false.into());
                 let all = Vec::from_iter(0..len as u32);
-                let both = [(self.before.clone(), &all[..]), (self.added.clone(), &all[..])];
+                let mut both = Accumulator::new(&aggregate.merge(Expr::null(aggregate.ty)));
+                [&self.before, &self.added].into_iter().try_for_each(|values| both.update(values, &all, len))?;
                 let unsure = &self.evaluate(&is_lost)?.truths() & &differing(&self.before, &self.added);
-                (merged(aggregate, both.into_iter(), len)?, unsure)
+                (both.take(len)?, unsure)
             }
             _ => (self.added.clone(), BooleanBuffer::new_set(len)),
         };

@@ -4,6 +4,7 @@ use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use exact::{Column, Data, Vector, lanes};
 use keys::index::Index;
+use keys::ranks::ABSENT;
 use term_executor::factored::Table;
 
 pub fn differing(a: &Vector, b: &Vector) -> BooleanBuffer {
@@ -88,6 +89,21 @@ pub fn ascending(mut numbers: Vec<u32>, count: usize) -> Vec<u32> {
     numbers.sort_unstable();
     numbers.dedup();
     numbers
+}
+
+/// What finds the places of numbers among these, which ascend and are below `count`. Any other is `ABSENT`.
+pub fn places_among(numbers: &[u32], count: usize) -> impl Fn(&[u32]) -> Vec<u32> {
+    /// With so many possible numbers for each of those, a search is quicker than to clear a table.
+    const SEARCHED_ONE_IN: usize = 128;
+    let table = (count <= numbers.len() * SEARCHED_ONE_IN).then(|| {
+        let mut places = vec![ABSENT; count];
+        (0..).zip(numbers).for_each(|(place, number)| places[*number as usize] = place);
+        places
+    });
+    move |wanted| match &table {
+        Some(places) => lanes::take(places, wanted, ABSENT).to_vec(),
+        None => wanted.iter().map(|own| numbers.binary_search(own).map_or(ABSENT, |place| place as u32)).collect(),
+    }
 }
 
 pub fn bits_of(numbers: &[u32], count: usize) -> BooleanBuffer {

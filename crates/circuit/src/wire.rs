@@ -452,7 +452,6 @@ impl Wirer<'_> {
         let left_keys = Vec::from_iter(keys.iter().map(|key| key.left.clone()));
         let decides_by_keys = rest.is_empty() || matches!(kind, JoinKind::Inner | JoinKind::Semi);
         let (is_unique, index_bytes) = (index.is_unique(), index_bytes(right_rows, keys.len()));
-        let may_link = is_unique && decides_by_keys && !keys.is_empty() && right_rows > 0;
         let probe = Probe { kind, right, keys, rest, index: index.clone(), index_bytes, is_unique, link: None };
         let scanned = self.numbered(right).plan;
         for pass in &mut stream.passes {
@@ -462,13 +461,17 @@ impl Wirer<'_> {
             };
             let is_soon_joined = right_rows < self.limits.thresholds.shrink(LINKED_ROWS_MIN)
                 && self.nodes[pass.from].table.as_ref().is_none_or(is_in_dimension);
-            let link = match may_link && !is_soon_joined {
-                false => None,
-                true => self.at_baseline(|scene| {
+            let link = match right_rows == 0 || left_keys.is_empty() || is_soon_joined {
+                true => None,
+                false => self.at_baseline(|scene| {
+                    let has_all_tested = !(is_unique && decides_by_keys);
                     let find = |table: &Table, names: &[Column]| look_up(&index, table, names);
-                    let partners = pass.number_rows((pass.steps.len(), &left_keys), find, scene)?;
+                    let partners = match has_all_tested {
+                        true => pass.match_rows(&probe, (&scanned, on), scene)?,
+                        false => pass.number_rows((pass.steps.len(), &left_keys), find, scene)?,
+                    };
                     let from = &scene.nodes[pass.from];
-                    Ok(partners.map(|partners| Link::new(&partners, from, right_rows, scene)))
+                    Ok(partners.map(|partners| Link { has_all_tested, ..Link::new(&partners, from, right_rows, scene) }))
                 })?,
             };
             let operator = Plan::unit().join(kind, scanned.clone(), on.to_vec());

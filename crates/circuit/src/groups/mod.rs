@@ -1,0 +1,357 @@
+//! An aggregate, whose groups keep their numbers.
+//!
+//! Each row of a pass's source has the number of its group stored, if its keys decide one. A scenario that leaves the keys alone adds up
+//! by that number. Otherwise it adds up by the keys, and looks the few results up. It takes the cheapest of three ways:
+//!
+//! | Where | It runs |
+//! |---|---|
+//! | the touched groups have few other rows | all rows of those, as they are |
+//! | few rows are marked | those as they were and as they are, and the difference patches the `totals` |
+//! | many are | all rows, as they are |
+
+mod partials;
+
+use algebra::build::only_if;
+use algebra::{JoinKind, Plan};
+use arrow::buffer::BooleanBuffer;
+use exact::{Aggregate, Column, Columns, Expr, Fold, Function, Result, Type, Value, Vector, lanes};
+use keys::index::Index;
+use keys::integers::Integers;
+use keys::ranks::ABSENT;
+use term_executor::Inputs;
+use term_executor::factored::{Table, numbers, rows_with};
+
+use crate::altered::{Altered, Cause};
+use crate::change::Change;
+use crate::marks::Marks;
+use crate::node::{Node, NodeId, packed_bytes};
+use crate::pass::{Numbering, Pass, Picked, Way};
+use crate::scene::{Scene, View};
+use crate::tables::tidied;
+use crate::totals::{Terms, counted};
+use crate::values::{ascending, bits_of, index, index_bytes, look_up, overwritten};
+
+/// In rows of a run of all: what a marked row costs in a patch, and a row of a touched group.
+const PATCHED_ROW_COST: f64 = 4.0;
+const TOUCHED_ROW_COST: f64 = 1.6;
+/// A patch that may lose an extreme is taken to cost so much more.
+const EXTREME_COST: f64 = 2.0;
+/// More groups are not looked up by their keys after a run of all rows.
+const LOOKED_UP_GROUPS_MAX: usize = 1 << 14;
+
+type Measure = (Column, Aggregate);
+
+pub struct Groups {
+    keys: Vec<Column>,
+    /// The aggregates, and then the further counts. The last of all is of rows.
+    measures: Vec<Measure>,
+    /// By aggregate.
+    counts: Vec<Counts>,
+    /// The keys and all measures.
+    table: Table,
+    index: Index,
+    /// Each with its source's groups. A row that has none at the baseline has the number after the last.
+    passes: Vec<(Pass, Option<Numbering>)>,
+    /// By that number, how many rows of the sources have it.
+    sizes: Vec<u32>,
+}
+
+/// The places of the measures that let rows be taken out of an aggregate.
+struct Counts {
+    values: usize,
+    /// For a sum whose places vary: the most that its values commonly show, and the count of those that do.
+    longest: Option<(Value, usize)>,
+}
+
+/// What a scenario does to one pass.
+struct Run<'a> {
+    pass: &'a Pass,
+    /// That of the baseline, and whether it still holds.
+    numbering: Option<&'a Numbering>,
+    has_same_keys: bool,
+    altered: Altered,
+    marks: Marks,
+    /// The right side of an inner join, if only its changed rows can make a difference.
+    only: Option<NodeId>,
+}
+
+/// The groups that may have changed, new ones last, with some of their aggregates and whether they have any row.
+struct Outcome {
+    groups: Vec<u32>,
+    results: Vec<Vector>,
+    have_rows: BooleanBuffer,
+    new_keys: Table,
+}
+
+impl Groups {
+    /// `input` is the plan that the passes were cut from.
+    pub fn build(
+        input: Plan,
+        (keys, aggregates): (&[Column], &[Measure]),
+        passes: Vec<Pass>,
+        scene: &mut Scene,
+    ) -> Result<(Table, Groups)> {
+        let (mut measures, mut counts) = (aggregates.to_vec(), vec![]);
+        for (_, Aggregate { fold, argument, ty, .. }) in aggregates {
+            let scale = (*fold == Fold::Sum && *ty == Type::Numeric).then(|| Expr::call(Function::Scale, vec![argument.clone()]));
+            let most = scale.transpose()?.map(|scale| greatest_in_sample(&scale, &passes, scene).map(|most| (scale, most)));
+            let mut count = |argument: Expr| {
+                let count = Aggregate { argument, ..Aggregate::count_rows() };
+                let place = measures.iter().position(|(_, own)| *own == count).unwrap_or(measures.len());
+                measures.extend((place == measures.len()).then(|| (scene.fresh.column(Type::Int8), count)));
+                place
+            };
+            let longest = most.transpose()?.map(|(scale, most)| {
+                let is_longest = algebra::build::same(scale.clone(), Expr::Literal(most.clone(), scale.ty()));
+                (most, count(only_if(is_longest, true.into())))
+            });
+            counts.push(Counts { values: count(argument.clone()), longest });
+        }
+        measures.push((scene.fresh.column(Type::Int8), Aggregate::count_rows()));
+        let keys = keys.to_vec();
+        let table = scene.baseline_of(&input.aggregate(keys.clone(), measures.clone()))?;
+        let columns = keys.iter().chain(aggregates.iter().map(|(column, _)| column)).copied().collect();
+        let index = index(&table, &keys);
+        let mut groups = Groups { keys, measures, counts, table, index, passes: vec![], sizes: vec![] };
+        groups.number(passes, scene)?;
+        groups.table = tidied(groups.table);
+        Ok((groups.table.project(&columns), groups))
+    }
+
+    /// Numbers the groups in the order of their first rows, so that neighbouring rows add to neighbouring totals.
+    fn number(&mut self, passes: Vec<Pass>, scene: &mut Scene) -> Result<()> {
+        let count = self.table.rows as u32;
+        let keys = Vec::from_iter(self.keys.iter().map(|key| Expr::from(*key)));
+        let (mut order, mut renumbered) = (vec![], vec![ABSENT; count as usize]);
+        self.sizes = vec![0; count as usize + 1];
+        for pass in passes {
+            let find = |table: &Table, names: &[Column]| look_up(&self.index, table, names);
+            let found = if keys.is_empty() { None } else { pass.number_rows((pass.steps.len(), &keys), find, scene)? };
+            let numbering = found.map(|mut groups| {
+                for group in &mut groups {
+                    if let Some(new @ &mut ABSENT) = renumbered.get_mut(*group as usize) {
+                        *new = order.len() as u32;
+                        order.push(*group);
+                    }
+                    *group = renumbered.get(*group as usize).copied().unwrap_or(count);
+                    self.sizes[*group as usize] += 1;
+                }
+                let parts = scene.nodes[pass.from].parts.iter();
+                let parts = parts.map(|part| numbers(&groups[part.first as usize..][..part.rows()])).collect();
+                Numbering { name: scene.fresh.column(Type::Int8), parts }
+            });
+            self.passes.push((pass, numbering));
+        }
+        if !order.is_empty() {
+            order.extend((0..count).filter(|group| renumbered[*group as usize] == ABSENT));
+            self.table = self.table.take(&order);
+            self.index = index(&self.table, &self.keys);
+        }
+        Ok(())
+    }
+
+    /// None if its numbers are of no use to this scenario.
+    pub fn patch(&self, node: &Node, scene: &mut Scene) -> Result<Option<Change>> {
+        let (mut runs, wanted, moves) = self.runs(scene)?;
+        let rows = runs.iter().map(|run| scene.nodes[run.pass.from].rows()).sum::<usize>() as f64;
+        let marked: f64 = runs.iter().map(|run| run.marks.count() as f64 * run.share(scene)).sum();
+        let has_extremes = wanted.iter().any(|place| matches!(self.measures[*place].1.fold, Fold::Min | Fold::Max));
+        let patch_cost = marked * PATCHED_ROW_COST * if has_extremes { EXTREME_COST } else { 1.0 };
+        let touched = self.touched(&runs, patch_cost.min(rows) / TOUCHED_ROW_COST, scene);
+        let Outcome { groups, results, have_rows, new_keys } = if let Some((groups, size)) = touched {
+            if size > runs.iter().map(|run| run.marks.count()).sum() {
+                self.mark_all_of(&groups, &mut runs, scene);
+            }
+            self.anew(groups, runs, &wanted, scene)?
+        } else if patch_cost <= rows {
+            self.patched(runs, &wanted, moves, scene)?
+        } else {
+            if !runs.iter().all(|run| run.is_numbered(scene)) && self.table.rows > scene.thresholds().shrink(LOOKED_UP_GROUPS_MAX) {
+                return Ok(None);
+            }
+            runs.iter_mut().for_each(|run| run.marks = Marks::all(&scene.nodes[run.pass.from]));
+            self.anew((0..self.table.rows as u32).collect(), runs, &wanted, scene)?
+        };
+
+        let (mut change, mut tail, old) = (Change::none(node.base()), new_keys, groups.partition_point(|it| self.is_old(*it)));
+        let have_rows = if self.keys.is_empty() { BooleanBuffer::new_set(old) } else { have_rows.slice(0, old) };
+        change.gone = lanes::take(&groups, &lanes::set_places(&!&have_rows), 0).to_vec();
+        let stay = (!change.gone.is_empty()).then(|| lanes::set_places(&have_rows));
+        let mut columns = vec![];
+        for (column, values) in wanted.iter().map(|place| self.measures[*place].0).zip(results) {
+            tail.columns.push((column, values.slice(old, groups.len() - old)));
+            columns.push((column, stay.as_ref().map_or_else(|| values.slice(0, old), |stay| values.take(stay))));
+        }
+        match stay {
+            Some(stay) => change.compare(&lanes::take(&groups, &stay, 0), columns),
+            None => change.compare(&groups[..old], columns),
+        }
+        change.tail = Table { distinct: false, ..tail };
+        Ok(Some(change))
+    }
+
+    fn is_old(&self, group: u32) -> bool {
+        (group as usize) < self.table.rows
+    }
+
+    /// Also gives the places of the aggregates that may differ, and whether rows may come to a group or leave it.
+    fn runs(&self, scene: &mut Scene) -> Result<(Vec<Run<'_>>, Vec<usize>, bool)> {
+        let aggregates = &self.measures[..self.counts.len()];
+        let arguments = Vec::from_iter(aggregates.iter().map(|(_, own)| own.argument.columns()));
+        let keys: Columns = self.keys.iter().copied().collect();
+        let read = arguments.iter().fold(keys.clone(), |all, own| &all | own);
+        let mut differ = Vec::from_iter(aggregates.iter().map(|(_, own)| scene.has_new_parameter(&own.argument)));
+        let (has_new_parameter, mut runs, mut moves) = (differ.contains(&true), vec![], false);
+        for (pass, numbering) in &self.passes {
+            let mut altered = Altered::of(pass, &read, scene)?;
+            altered.causes.extend(has_new_parameter.then_some(Cause::Unknown));
+            let has_other_rows = scene.change(pass.from).is_some_and(|it| !it.gone.is_empty() || it.tail.rows > 0);
+            let has_same_keys = !altered.is_among(&keys);
+            moves |= has_other_rows || altered.has_membership || !has_same_keys;
+            differ.iter_mut().zip(&arguments).for_each(|(differs, read)| *differs |= altered.is_among(read));
+            let only = match altered.causes[..] {
+                [Cause::Partner(at)] if !has_other_rows && pass.steps[at].fans_out() => {
+                    pass.steps[at].probe.as_ref().filter(|probe| probe.kind == JoinKind::Inner).map(|probe| probe.right)
+                }
+                _ => None,
+            };
+            let marks = Marks::none(&scene.nodes[pass.from]);
+            let mut run = Run { pass, numbering: numbering.as_ref(), has_same_keys, altered, marks, only };
+            run.marks = pass.marks(&run.altered, 1.0 / TOUCHED_ROW_COST / run.share(scene), scene)?;
+            runs.push(run);
+        }
+        Ok((runs, (0..differ.len()).filter(|place| moves || differ[*place]).collect(), moves))
+    }
+
+    /// The groups that marked rows are in and how many rows those and they are, if that is known and at most so many.
+    fn touched(&self, runs: &[Run], size_max: f64, scene: &Scene) -> Option<(Vec<u32>, usize)> {
+        let marked: usize = runs.iter().map(|run| run.marks.count()).sum();
+        (marked as f64 <= size_max && runs.iter().all(|run| run.is_numbered(scene) && !run.pass.has_tail(scene))).then_some(())?;
+        let mut groups = vec![];
+        for (run, numbering) in runs.iter().filter_map(|run| Some((run, run.numbering?))) {
+            for (part, rows) in run.marks.parts() {
+                groups.extend(numbering.parts[part].values.read_strips(&rows.strips).into_iter().map(|it| it as u32));
+            }
+        }
+        let in_none = groups.iter().filter(|group| !self.is_old(**group)).count();
+        groups.dedup();
+        let mut groups = ascending(groups, self.sizes.len());
+        groups.pop_if(|group| !self.is_old(*group));
+        let size = in_none + groups.iter().map(|group| self.sizes[*group as usize] as usize).sum::<usize>();
+        (size as f64 <= size_max).then_some((groups, size))
+    }
+
+    /// Also marks the rows that these groups had at the baseline.
+    fn mark_all_of(&self, groups: &[u32], runs: &mut [Run], scene: &Scene) {
+        let bits = bits_of(groups, self.sizes.len());
+        for run in runs {
+            let all = Marks::all(&scene.nodes[run.pass.from]);
+            let own = run.numbering.map(|it| Marks::from_iter(it.parts.iter().map(|part| rows_with(part, &bits))));
+            run.marks = own.map_or_else(|| all.clone(), |own| own.and(&all).or(&run.marks));
+        }
+    }
+
+    /// For some groups, all of whose rows are marked, and any that are new.
+    fn anew(&self, mut groups: Vec<u32>, mut runs: Vec<Run>, wanted: &[usize], scene: &mut Scene) -> Result<Outcome> {
+        runs.iter_mut().for_each(|run| run.only = None);
+        let (partials, new_keys) = self.partials(&runs, wanted, View::After, scene)?;
+        let all = self.table.rows + new_keys.rows;
+        groups.extend(self.table.rows as u32..all as u32);
+        let partials = partials.among(&groups, all);
+        let result = |place: &usize| {
+            let values = partials.merged(&self.measures[*place], groups.len())?;
+            if self.measures[*place].1.fold == Fold::Count { counted(values) } else { Ok(values) }
+        };
+        let results = wanted.iter().map(result).collect::<Result<_>>()?;
+        Ok(Outcome { have_rows: partials.reached(groups.len()), groups, results, new_keys })
+    }
+
+    /// By taking the marked rows out as they were, and putting them in as they are.
+    fn patched(&self, mut runs: Vec<Run>, wanted: &[usize], moves: bool, scene: &mut Scene) -> Result<Outcome> {
+        let counts = wanted.iter().map(|place| &self.counts[*place]);
+        let counts = counts.flat_map(|own| own.longest.iter().map(|(_, place)| *place).chain([own.values]));
+        let rows = self.measures.len() - 1;
+        let mut measures = Vec::from_iter(wanted.iter().copied().chain(counts).chain(moves.then_some(rows)));
+        measures.sort_unstable();
+        measures.dedup();
+        let (added, new_keys) = self.partials(&runs, &measures, View::After, scene)?;
+        let (removed, all) = (self.partials(&runs, &measures, View::Before, scene)?.0, self.table.rows + new_keys.rows);
+        let groups = ascending(added.groups().chain(removed.groups()).collect(), all);
+        let (added, removed) = (added.among(&groups, all), removed.among(&groups, all));
+
+        let old = &groups[..groups.partition_point(|group| self.is_old(*group))];
+        let terms = |place: &usize| {
+            let measure @ (column, _) = &self.measures[*place];
+            let mut before = self.table.vector_at(*column, old);
+            if old.len() < groups.len() {
+                before = Vector::concat(&[before, Vector::constant(Value::Null, column.ty, groups.len() - old.len())], column.ty);
+            }
+            let (removed, added) = (removed.merged(measure, groups.len())?, added.merged(measure, groups.len())?);
+            Ok(Terms { before, removed, added })
+        };
+        let all_terms = measures.iter().map(terms).collect::<Result<Vec<_>>>()?;
+        let terms = |place: usize| &all_terms[measures.binary_search(&place).expect("it was computed")];
+        let (mut results, mut unsure, mut doubted) = (vec![], BooleanBuffer::new_unset(groups.len()), vec![]);
+        for (at, &place) in wanted.iter().enumerate() {
+            let (aggregate, Counts { values, longest }) = (&self.measures[place].1, &self.counts[place]);
+            if aggregate.fold == Fold::Count {
+                results.push(terms(place).sum()?);
+                continue;
+            }
+            let (values, mut own) = terms(place).result(aggregate, &terms(*values).have_others()?)?;
+            if let Some((most, count)) = longest.as_ref().filter(|_| own.count_set_bits() > 0) {
+                own = &own & &!&(&terms(*count).have_others()? & &terms(place).showed(most)?);
+            }
+            doubted.extend((own.count_set_bits() > 0).then_some(at));
+            unsure = &unsure | &own;
+            results.push(values);
+        }
+        if !doubted.is_empty() {
+            let places = lanes::set_places(&unsure);
+            let (own, measures) = (lanes::take(&groups, &places, 0), Vec::from_iter(doubted.iter().map(|at| wanted[*at])));
+            self.mark_all_of(&own, &mut runs, scene);
+            for (at, values) in doubted.into_iter().zip(self.anew(own.to_vec(), runs, &measures, scene)?.results) {
+                results[at] = overwritten(&results[at], &places, &values.slice(0, places.len()));
+            }
+        }
+        let counts = moves.then(|| terms(rows).sum()).transpose()?.and_then(|counts| Integers::of(&counts));
+        let have_rows = counts.map_or_else(|| BooleanBuffer::new_set(groups.len()), |it| lanes::test(&it.values, |rows| rows > 0));
+        Ok(Outcome { groups, results, have_rows, new_keys })
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let numbering = |own: &Numbering| own.parts.iter().map(packed_bytes).sum();
+        let passes = self.passes.iter().map(|(pass, own)| pass.size_bytes() + own.as_ref().map_or(0, numbering));
+        let counts = (self.measures.len() - self.counts.len()) * self.table.rows * size_of::<i64>();
+        passes.sum::<usize>() + counts + size_of_val(&self.sizes[..]) + index_bytes(self.table.rows, self.keys.len())
+    }
+}
+
+/// Of a whole number, in the rows that a sample of the passes' sources gives.
+fn greatest_in_sample(value: &Expr, passes: &[Pass], scene: &mut Scene) -> Result<Value> {
+    let mut most = 0;
+    for pass in passes {
+        let (links, column) = (pass.links(), scene.fresh.column(value.ty()));
+        let way = Way { view: View::Before, links: &links, numbering: None };
+        let value = algebra::with_parameters(value, &scene.edits(View::Before).parameters)?;
+        let plan = pass.plan(way, scene)?.aggregate(vec![], vec![(column, Aggregate::new(Fold::Max, value, false)?)]);
+        let sample = Marks::sample(&scene.nodes[pass.from]);
+        for table in pass.run(plan, Picked::Marked(&sample), way, Inputs::new(), scene)? {
+            most = if let Value::Int(own) = table.vector(column).value(0) { own.max(most) } else { most };
+        }
+    }
+    Ok(Value::Int(most))
+}
+
+impl Run<'_> {
+    /// Of the work that its marked rows would be with the whole right side.
+    fn share(&self, scene: &Scene) -> f64 {
+        let share = |right| Some(scene.change(right)?.count() as f64 / scene.nodes[right].rows().max(1) as f64);
+        self.only.and_then(share).map_or(1.0, |share| share.min(1.0))
+    }
+
+    /// Whether each of the baseline's rows still adds to no group but that of its number.
+    fn is_numbered(&self, scene: &Scene) -> bool {
+        (self.numbering.is_some() && self.has_same_keys) || scene.nodes[self.pass.from].rows() == 0
+    }
+}
