@@ -160,7 +160,9 @@ impl Pass {
             scene.change(probe.right).is_some_and(|it| it.altered.is_disjoint(&read) && it.tail.rows == 0);
         let views = if matches_alike { &[View::Before][..] } else { &[View::Before, View::After] };
         let given = scene.changed_only(probe.right, views);
-        if !probe.rest.is_empty() && scene.change(probe.right).is_some_and(|change| change.count() <= SPELLED_PARTNERS_MAX) {
+        if !probe.rest.is_empty()
+            && scene.change(probe.right).is_some_and(|change| change.count() <= SPELLED_PARTNERS_MAX)
+        {
             let rows = scene.run(scan(source_of(probe.right), right.columns()), View::Before, given)?;
             let mut marks = Marks::none(&scene.nodes[self.from]);
             for row in 0..rows.rows {

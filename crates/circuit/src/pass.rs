@@ -378,16 +378,27 @@ impl Pass {
 
     /// By the number of each of the source's rows, its partner in a further join of this kind, or `ABSENT`. None if a row has several and
     /// that matters, or as for [`Pass::number_rows`].
-    pub fn match_rows(&self, probe: &Probe, (right, on): (&Plan, &[Expr]), scene: &mut Scene) -> Result<Option<Vec<u32>>> {
+    pub fn match_rows(
+        &self,
+        probe: &Probe,
+        (right, on): (&Plan, &[Expr]),
+        scene: &mut Scene,
+    ) -> Result<Option<Vec<u32>>> {
         let (from, partner, links) = (&scene.nodes[self.from], scene.nodes[probe.right].number, self.links());
         let way = Way { view: View::Before, links: &links, numbering: None };
-        let Some(rows) = self.slice_by_row(self.steps.len(), on.iter().flat_map(Expr::columns).collect(), way, scene)? else {
+        let Some(rows) =
+            self.slice_by_row(self.steps.len(), on.iter().flat_map(Expr::columns).collect(), way, scene)?
+        else {
             return Ok(None);
         };
         let mut pairs = rows.join(JoinKind::Inner, right.clone(), on.to_vec());
         if probe.kind.is_existence_test() && probe.rest.is_empty() {
             let keys = Vec::from_iter(probe.keys.iter().map(|key| key.left.clone()));
-            return self.number_rows((self.steps.len(), &keys), |table, names| look_up(&probe.index, table, names), scene);
+            return self.number_rows(
+                (self.steps.len(), &keys),
+                |table, names| look_up(&probe.index, table, names),
+                scene,
+            );
         }
         pairs = scene.edits(View::Before).fill_operator(pairs, &mut scene.fresh)?;
         let (pairs, mut partners) = (prune(pairs.keep(vec![from.number, partner])), vec![ABSENT; from.end()]);

@@ -471,7 +471,8 @@ impl Wirer<'_> {
                         false => pass.number_rows((pass.steps.len(), &left_keys), find, scene)?,
                     };
                     let from = &scene.nodes[pass.from];
-                    Ok(partners.map(|partners| Link { has_all_tested, ..Link::new(&partners, from, right_rows, scene) }))
+                    Ok(partners
+                        .map(|partners| Link { has_all_tested, ..Link::new(&partners, from, right_rows, scene) }))
                 })?,
             };
             let operator = Plan::unit().join(kind, scanned.clone(), on.to_vec());

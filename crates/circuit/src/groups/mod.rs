@@ -93,8 +93,10 @@ impl Groups {
     ) -> Result<(Table, Groups)> {
         let (mut measures, mut counts) = (aggregates.to_vec(), vec![]);
         for (_, Aggregate { fold, argument, ty, .. }) in aggregates {
-            let scale = (*fold == Fold::Sum && *ty == Type::Numeric).then(|| Expr::call(Function::Scale, vec![argument.clone()]));
-            let most = scale.transpose()?.map(|scale| greatest_in_sample(&scale, &passes, scene).map(|most| (scale, most)));
+            let scale = (*fold == Fold::Sum && *ty == Type::Numeric)
+                .then(|| Expr::call(Function::Scale, vec![argument.clone()]));
+            let most =
+                scale.transpose()?.map(|scale| greatest_in_sample(&scale, &passes, scene).map(|most| (scale, most)));
             let mut count = |argument: Expr| {
                 let count = Aggregate { argument, ..Aggregate::count_rows() };
                 let place = measures.iter().position(|(_, own)| *own == count).unwrap_or(measures.len());
@@ -166,14 +168,17 @@ impl Groups {
         } else if patch_cost <= rows {
             self.patched(runs, &wanted, moves, scene)?
         } else {
-            if !runs.iter().all(|run| run.is_numbered(scene)) && self.table.rows > scene.thresholds().shrink(LOOKED_UP_GROUPS_MAX) {
+            if !runs.iter().all(|run| run.is_numbered(scene))
+                && self.table.rows > scene.thresholds().shrink(LOOKED_UP_GROUPS_MAX)
+            {
                 return Ok(None);
             }
             runs.iter_mut().for_each(|run| run.marks = Marks::all(&scene.nodes[run.pass.from]));
             self.anew((0..self.table.rows as u32).collect(), runs, &wanted, scene)?
         };
 
-        let (mut change, mut tail, old) = (Change::none(node.base()), new_keys, groups.partition_point(|it| self.is_old(*it)));
+        let (mut change, mut tail, old) =
+            (Change::none(node.base()), new_keys, groups.partition_point(|it| self.is_old(*it)));
         let have_rows = if self.keys.is_empty() { BooleanBuffer::new_set(old) } else { have_rows.slice(0, old) };
         change.gone = lanes::take(&groups, &lanes::set_places(&!&have_rows), 0).to_vec();
         let stay = (!change.gone.is_empty()).then(|| lanes::set_places(&have_rows));
@@ -226,7 +231,8 @@ impl Groups {
     /// The groups that marked rows are in and how many rows those and they are, if that is known and at most so many.
     fn touched(&self, runs: &[Run], size_max: f64, scene: &Scene) -> Option<(Vec<u32>, usize)> {
         let marked: usize = runs.iter().map(|run| run.marks.count()).sum();
-        (marked as f64 <= size_max && runs.iter().all(|run| run.is_numbered(scene) && !run.pass.has_tail(scene))).then_some(())?;
+        (marked as f64 <= size_max && runs.iter().all(|run| run.is_numbered(scene) && !run.pass.has_tail(scene)))
+            .then_some(())?;
         let mut groups = vec![];
         for (run, numbering) in runs.iter().filter_map(|run| Some((run, run.numbering?))) {
             for (part, rows) in run.marks.parts() {
@@ -284,7 +290,10 @@ impl Groups {
             let measure @ (column, _) = &self.measures[*place];
             let mut before = self.table.vector_at(*column, old);
             if old.len() < groups.len() {
-                before = Vector::concat(&[before, Vector::constant(Value::Null, column.ty, groups.len() - old.len())], column.ty);
+                before = Vector::concat(
+                    &[before, Vector::constant(Value::Null, column.ty, groups.len() - old.len())],
+                    column.ty,
+                );
             }
             let (removed, added) = (removed.merged(measure, groups.len())?, added.merged(measure, groups.len())?);
             Ok(Terms { before, removed, added })
@@ -308,14 +317,16 @@ impl Groups {
         }
         if !doubted.is_empty() {
             let places = lanes::set_places(&unsure);
-            let (own, measures) = (lanes::take(&groups, &places, 0), Vec::from_iter(doubted.iter().map(|at| wanted[*at])));
+            let (own, measures) =
+                (lanes::take(&groups, &places, 0), Vec::from_iter(doubted.iter().map(|at| wanted[*at])));
             self.mark_all_of(&own, &mut runs, scene);
             for (at, values) in doubted.into_iter().zip(self.anew(own.to_vec(), runs, &measures, scene)?.results) {
                 results[at] = overwritten(&results[at], &places, &values.slice(0, places.len()));
             }
         }
         let counts = moves.then(|| terms(rows).sum()).transpose()?.and_then(|counts| Integers::of(&counts));
-        let have_rows = counts.map_or_else(|| BooleanBuffer::new_set(groups.len()), |it| lanes::test(&it.values, |rows| rows > 0));
+        let have_rows =
+            counts.map_or_else(|| BooleanBuffer::new_set(groups.len()), |it| lanes::test(&it.values, |rows| rows > 0));
         Ok(Outcome { groups, results, have_rows, new_keys })
     }
 

@@ -33,7 +33,11 @@ impl Groups {
                 View::Before => (run.marks.clone(), pass.links()),
                 View::After => (run.marks.without(&pass.gone(scene)), run.altered.links.clone()),
             };
-            let way = Way { view, links: &links, numbering: run.numbering.filter(|_| view == View::Before || run.has_same_keys) };
+            let way = Way {
+                view,
+                links: &links,
+                numbering: run.numbering.filter(|_| view == View::Before || run.has_same_keys),
+            };
             let given = |scene: &Scene| run.only.map_or_else(Inputs::new, |right| scene.changed_only(right, &[view]));
             if marks.count() > 0 {
                 scene.recomputed += if view == View::After { marks.count() } else { 0 };
@@ -77,7 +81,13 @@ impl Groups {
         let aggregates = measures.iter().map(filled).collect::<Result<_>>()?;
         let keys = way.numbering.map_or_else(|| self.keys.clone(), |numbering| vec![numbering.name]);
         let input = Box::new(pass.plan(way, scene)?);
-        let mut tables = pass.run(Plan::Aggregate { input, additive: !keys.is_empty(), keys, aggregates }, picked, way, given, scene)?;
+        let mut tables = pass.run(
+            Plan::Aggregate { input, additive: !keys.is_empty(), keys, aggregates },
+            picked,
+            way,
+            given,
+            scene,
+        )?;
         tables.retain(|table| table.rows > 0);
         Ok(tables)
     }
@@ -128,7 +138,8 @@ impl Partials {
         let mut reached = BooleanBuffer::new_unset(count);
         for (_, groups) in &self.0 {
             if reached.count_set_bits() < count {
-                reached = &reached | &if is_in_turn([groups], count) { BooleanBuffer::new_set(count) } else { bits_of(groups, count) };
+                reached = &reached
+                    | &if is_in_turn([groups], count) { BooleanBuffer::new_set(count) } else { bits_of(groups, count) };
             }
         }
         reached
@@ -149,7 +160,8 @@ impl Partials {
 /// Whether these lists together have each number below `count` once, and in order.
 fn is_in_turn<'a>(lists: impl IntoIterator<Item = &'a Vec<u32>>, count: usize) -> bool {
     let follows = |first: u32, list: &Vec<u32>| {
-        let ends_fit = list.first().is_none_or(|own| *own == first) && list.last().is_none_or(|own| own + 1 == first + list.len() as u32);
+        let ends_fit = list.first().is_none_or(|own| *own == first)
+            && list.last().is_none_or(|own| own + 1 == first + list.len() as u32);
         let misfits = || list.iter().zip(first..).fold(0, |any, (own, expected)| any | own ^ expected);
         (ends_fit && misfits() == 0).then_some(first + list.len() as u32)
     };
