@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1151 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1152 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -699,6 +699,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1151 are mended
 | [A stall of an object store lets all waiting loads in at once, and they then fail for memory](stalled_store_lets_all_waiting_loads_in.md) | Beyond that, a stalled store holds up others again. |
 | [A node ignored a SIGINT or SIGTERM that came just as it began to serve](stop_signal_is_lost_between_two_waits.md) |  |
 | [An analyst's tiny captures filled every node's memory for good](stored_captures_pass_memory_limit.md) | A new capture or scenario adds up the sizes of all names. Those that commit at the same moment do not see each other, and a folder that is over the bound already is still read whole. |
+| [A `string_agg` over large groups can fill a node's memory](string_agg_of_large_groups_fills_memory.md) | One pass over the views of a column that has both NULLs and long texts. |
 | [A few sweeps at once waited a minute for each other, and some failed](sweeps_deadlock_each_other.md) |  |
 | [A small table that was written under `shrink_thresholds` took a node's memory when it was read](test_setting_lets_an_analyst_exhaust_a_node.md) |  |
 | [Very many answers that nobody read took a node far past its memory](unread_answers_pass_memory_limit.md) | Such a client's connection ends without an error message. |

@@ -102,6 +102,10 @@ struct FuzzFlags {
     // draw the cases that they drew before. Turn it on for every new campaign. See journal/fuzzing.md.
     #[arg(long)]
     wide: bool,
+    /// Draw jsonb and arrays: columns, parameters, operators, aggregates and sets.
+    // Off, so that a seed keeps its case. Turn it on after a change to either type. See journal/json-and-arrays.md.
+    #[arg(long)]
+    nested: bool,
     /// Draw totals over bills: inner aggregates and windows by keys, searches, quotients and a WITH that is used twice.
     // Reaches the rules that fold through those. Off, so that a seed keeps its case. Turn it on after a change to how
     // plans are cut. See journal/folding.md.
@@ -310,9 +314,19 @@ fn main() -> Result<()> {
 }
 
 fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
-    let FuzzFlags { campaign: flags, picky, max_alike, with_changes, outer_percent, wide, bills, generous, families } =
-        flags;
-    let shapes = fuzz::Shapes { outer_percent, with_changes, wide, bills, generous, families };
+    let FuzzFlags {
+        campaign: flags,
+        picky,
+        max_alike,
+        with_changes,
+        outer_percent,
+        wide,
+        bills,
+        generous,
+        families,
+        nested,
+    } = flags;
+    let shapes = fuzz::Shapes { outer_percent, with_changes, wide, bills, generous, families, nested };
     let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, shapes };
     let report = fuzz::run(&options, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;

@@ -363,11 +363,12 @@ impl<W: Word> Numbers<W> {
 
 fn fold_values(fold: Fold, states: &mut [Value], values: &Vector, groups: &[u32]) -> Result<()> {
     let stays = if fold == Fold::Min { Function::Less } else { Function::Greater };
+    let are_bytes = !values.ty.has_synonyms();
     for (row, group) in groups.iter().enumerate().filter(|(row, _)| !values.is_null(*row)) {
         let state = &mut states[*group as usize];
         governor::checkpoint();
         if let (Value::Text(best), Data::Text(texts)) = (&*state, &values.data)
-            && (**best == *texts.value(row) || stays.holds((**best).cmp(texts.value(row))))
+            && (**best == *texts.value(row) || (are_bytes && stays.holds((**best).cmp(texts.value(row)))))
         {
             continue;
         }

@@ -9,6 +9,7 @@ use arrow::buffer::BooleanBuffer;
 
 use crate::calendar::Unit;
 use crate::kernel::Number;
+use crate::nested::code;
 use crate::numeric::Rounding;
 use crate::scalar::apply;
 use crate::{Column, Data, Expr, Function, Numeric, Type, Value, Vector};
@@ -66,7 +67,9 @@ impl Vector {
             }
             None if let Data::Text(texts) = &self.data => {
                 let texts = || (0..self.len).filter(|row| !self.is_null(*row)).map(|row| texts.value(row));
-                texts().min().zip(texts().max()).map(|(min, max)| (Value::Text(min.into()), Value::Text(max.into())))
+                let order = |a: &&str, b: &&str| if self.ty.is_coded() { code::compare(a, b) } else { a.cmp(b) };
+                let ends = texts().min_by(order).zip(texts().max_by(order));
+                ends.map(|(min, max)| (Value::Text(min.into()), Value::Text(max.into())))
             }
             None if let Data::Bool(truths) = &self.data => {
                 let count = truths.count_set_bits();
@@ -188,7 +191,7 @@ impl Expr {
             Cast if (first.is_number() && ty.is_number()) || (first.is_moment() && ty.is_moment()) => {
                 self.corners(ranges)
             }
-            Cast if first.is_held_as_text() && ty == Type::Text => Some(ranges[0].clone()),
+            Cast if first.is_held_as_text() && !first.is_coded() && ty == Type::Text => Some(ranges[0].clone()),
             DateTrunc if fixed(0) => self.corners(ranges),
             Extract
                 if self.args()[1].ty().is_moment() && Unit::named(self.args()[0].literal_text()?)? == Unit::Year =>

@@ -76,7 +76,7 @@ impl Cells {
             Data::Text(texts) if ty == Type::Text && texts.views().iter().all(is_inline) => {
                 self.push_short(texts.views().iter().map(text_piece))
             }
-            Data::Text(texts) if ty == Type::Text || !is_binary => {
+            Data::Text(texts) if ty == Type::Text || !(is_binary || ty.is_coded()) => {
                 for (row, view) in texts.views().iter().enumerate() {
                     if is_inline(view) { self.push_piece(text_piece(view)) } else { one(self, row) }
                 }

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::calendar::{self, DAY, Unit};
 use crate::zone::offset_text;
 use crate::{
-    Cause, Code, DateOrder, Error, Expr, Function, Interval, Result, TimeZone, Type, Value, Vector, moment, scalar,
-    signature,
+    Cause, Code, DateOrder, Error, Expr, Function, Interval, Result, TimeZone, Type, Value, Vector, moment, nested,
+    scalar, signature,
 };
 
 /// How texts become dates, and how instants and clocks become each other.
@@ -76,13 +76,14 @@ impl Dates {
         match ty {
             Type::Date => Ok(Value::Date(read(self.order)? as i32)),
             Type::Timestamp | Type::Timestamptz | Type::Time => read(self.order).map(Value::Timestamp),
+            Type::Array(_) => nested::parse(text, ty, self),
             _ => Value::parse(text, ty),
         }
     }
 
     /// As [`Expr::quoted`].
     pub fn quoted(self, text: &str, ty: Type) -> Result<Expr> {
-        if ty.is_moment() { Ok(Expr::Literal(self.read(text, ty)?, ty)) } else { Expr::quoted(text, ty) }
+        if ty.innermost().is_moment() { Ok(Expr::Literal(self.read(text, ty)?, ty)) } else { Expr::quoted(text, ty) }
     }
 
     /// As [`Expr::cast`]. With the day first, a cast of a text that is no literal refuses each value whose order matters.
@@ -100,7 +101,8 @@ impl Dates {
 
     /// Those of them that bear on a cast.
     fn of_cast(self, from: Type, to: Type) -> Dates {
-        let has_zone = (from == Type::Timestamptz) != (to == Type::Timestamptz) && from.coercion(to).is_some();
+        let (exists, from, to) = (from.coercion(to).is_some(), from.innermost(), to.innermost());
+        let has_zone = (from == Type::Timestamptz) != (to == Type::Timestamptz) && exists;
         Dates {
             order: if from == Type::Text && to.is_moment() { self.order } else { DateOrder::MonthFirst },
             zone: if has_zone { self.zone } else { TimeZone::UTC },
@@ -114,6 +116,11 @@ impl Dates {
         let here = Dates::from(self.zone);
         let has_instant = wanted.contains(&Type::Timestamptz);
         match &function {
+            FromJson(to) => {
+                let own = self.of_cast(Type::Text, *to);
+                let call = || Expr::Call { function: function.clone(), args: args.clone(), ty };
+                return Ok(if own.is_default() { call() } else { own.unambiguous().local(function, args, ty) });
+            }
             _ if self.zone.is_utc() => {}
             // These take other moments as they are, which is right only in UTC.
             _ if has_instant && (function.is_comparison() || function == Same) => wanted.fill(Type::Timestamptz),
@@ -123,7 +130,7 @@ impl Dates {
             }
             NullIf if has_instant => wanted.fill(Type::Timestamptz),
             Concat | ConcatWith => {
-                wanted.iter_mut().filter(|it| **it == Type::Timestamptz).for_each(|it| *it = Type::Text)
+                wanted.iter_mut().filter(|it| it.innermost() == Type::Timestamptz).for_each(|it| *it = Type::Text)
             }
             // PostgreSQL makes an instant of a date, and some days have no midnight.
             ToChar if args[0].ty() == Type::Date => wanted[0] = Type::Timestamptz,
@@ -143,6 +150,7 @@ impl Dates {
             DateTrunc => is_instant(1),
             ToChar | Age => is_instant(0),
             ToTimestamp => args.len() == 2,
+            _ if function.shows_values() => args.iter().any(|arg| arg.ty().innermost() == Type::Timestamptz),
             _ => false,
         };
         Ok(if has_zone { here.local(function, args, ty) } else { Expr::Call { function, args, ty } })
@@ -157,6 +165,7 @@ impl Dates {
         let own = self.of_cast(from, to);
         match (value, to) {
             _ if own.is_default() => value.cast(from, to),
+            (Value::Text(_), _) if from.is_nested() => nested::cast(value, from, to, own),
             (Value::Text(text), _) => own.read(text, to),
             (&Value::Timestamp(instant), Type::Text) => {
                 let (offset, mut text) = (own.zone.offset_at(instant)?, vec![]);
@@ -184,7 +193,7 @@ impl Dates {
 
     /// Values whose text is what a client is to see of these.
     pub fn shown(self, values: Vector) -> Result<Vector> {
-        if values.ty == Type::Timestamptz && !self.zone.is_utc() {
+        if values.ty.innermost() == Type::Timestamptz && !self.zone.is_utc() {
             self.convert_all(&values, Type::Text)
         } else {
             Ok(values)
@@ -193,14 +202,14 @@ impl Dates {
 
     /// The same for one value. NULL has no text.
     pub fn text_of(self, value: &Value, ty: Type) -> Result<Option<String>> {
-        Ok(if ty == Type::Timestamptz {
+        Ok(if ty.innermost() == Type::Timestamptz && !self.zone.is_utc() {
             self.convert(value, ty, Type::Text)?.to_text(Type::Text)
         } else {
             value.to_text(ty)
         })
     }
 
-    /// [`Function::Local`], of arguments that are not NULL.
+    /// [`Function::Local`], of arguments that are not NULL if it is strict.
     pub(crate) fn apply(self, function: &Function, args: &[Value], types: &[Type], ty: Type) -> Result<Value> {
         use Function::*;
         use Value::{Interval as Span, Text, Timestamp};
@@ -208,6 +217,7 @@ impl Dates {
         let in_utc = |args: &[Value]| scalar::apply(function, args, types, ty);
         match (function, args) {
             (Cast, [value]) => self.convert(value, types[0], ty),
+            _ if let Some(outcome) = nested::apply(function, args, types, ty, self) => outcome,
             (Add | Subtract, &[Timestamp(instant), Span(span)] | &[Span(span), Timestamp(instant)]) => {
                 let span = Interval::default().plus(span, if *function == Add { 1 } else { -1 })?;
                 later(zone, instant, span).map(Timestamp)
@@ -251,7 +261,11 @@ impl Expr {
     pub fn reads_month_first(&self) -> bool {
         let Expr::Call { function, args, ty } = self else { return false };
         let (dates, function) = function.with_dates();
-        *function == Function::Cast && !dates.is_day_first() && args[0].ty() == Type::Text && ty.is_moment()
+        let reads = match function {
+            Function::Cast => args[0].ty().innermost() == Type::Text,
+            _ => matches!(function, Function::FromJson(_)),
+        };
+        reads && !dates.is_day_first() && ty.innermost().is_moment()
     }
 
     /// Has each such cast refuse the values whose order matters.
@@ -261,7 +275,7 @@ impl Expr {
         args.iter_mut().for_each(Expr::refuse_ambiguous_dates);
         if is_such {
             let dates = Dates { order: DateOrder::Unambiguous, ..function.with_dates().0 };
-            *function = Function::Local(dates, Box::new(Function::Cast));
+            *function = Function::Local(dates, Box::new(function.with_dates().1.clone()));
         }
     }
 }

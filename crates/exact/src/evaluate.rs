@@ -289,7 +289,7 @@ fn text_bytes(texts: &Vector) -> usize {
     }
 }
 
-fn check_size(bytes: usize) -> Result<()> {
+pub(crate) fn check_size(bytes: usize) -> Result<()> {
     if bytes <= MAX_VECTOR_BYTES {
         return Ok(());
     }

@@ -215,6 +215,12 @@ impl fmt::Display for Expr {
                 let more = if members.len() > MAX_MEMBERS_SHOWN { ", …" } else { "" };
                 write!(f, "{} IN ({}{more})", operand(&args[0]), shown.format(", "))
             }
+            (Function::MakeArray, _) => write!(f, "ARRAY[{}]", args.iter().format(", ")),
+            (Function::Element | Function::Slice, _) => write!(f, "({})[{}]", args[0], args[1..].iter().format(":")),
+            (Function::Quantified { test, is_for_all }, _) => {
+                let quantifier = if *is_for_all { "ALL" } else { "ANY" };
+                write!(f, "({} {} {quantifier} ({}))", operand(&args[0]), test.name(), args[1])
+            }
             (Function::Case, _) => {
                 f.write_str("CASE")?;
                 args.chunks_exact(2).try_for_each(|branch| write!(f, " WHEN {} THEN {}", branch[0], branch[1]))?;

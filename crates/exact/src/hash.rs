@@ -6,6 +6,7 @@ use arrow::buffer::ScalarBuffer;
 use num_traits::ToPrimitive;
 
 use crate::calendar::DAY;
+use crate::nested::code;
 use crate::{Data, Value, Vector, lanes};
 
 /// 2^64 over the golden ratio.
@@ -42,7 +43,7 @@ impl Value {
                     _ => hash_bytes(&number.digits.to_signed_bytes_le(), u64::from(number.scale) << 32),
                 }
             }
-            Value::Text(text) => hash_bytes(text.as_bytes(), 0),
+            Value::Text(text) => hash_bytes(code::canonical(text).as_bytes(), 0),
             Value::Interval(interval) => hash_bytes(&interval.span().to_le_bytes(), 0),
             Value::Float(_) => scramble(self.canonical().to_float().map_or(0, f64::to_bits)),
         }
@@ -92,6 +93,9 @@ impl Vector {
             Data::Narrow { values, .. } if self.ty.scale() == 0 => {
                 let unit = if self.ty == crate::Type::Date { DAY } else { 1 };
                 self.mix_each(hashes, |row| scramble(values[row].wrapping_mul(unit) as u64));
+            }
+            Data::Text(codes) if self.ty.is_coded() => {
+                self.mix_each(hashes, |row| hash_bytes(code::canonical(codes.value(row)).as_bytes(), 0))
             }
             Data::Text(texts) => self.mix_each(hashes, |row| hash_bytes(texts.value(row).as_bytes(), 0)),
             Data::Bool(truths) => self.mix_each(hashes, |row| scramble(truths.value(row).into())),

@@ -36,10 +36,15 @@ impl Interval {
 
     /// The equal interval with the most months and then days, so that order by fields is order by span.
     pub(crate) fn canonical(self) -> Interval {
+        Interval::of_span(self.span())
+    }
+
+    /// The canonical one that has this span.
+    pub(crate) fn of_span(span: i128) -> Interval {
         let most =
             |span: i128, days: i64| span.div_euclid(calendar::midnight(days)).clamp(i32::MIN.into(), i32::MAX.into());
-        let months = most(self.span(), MONTH_DAYS);
-        let rest = self.span() - months * calendar::midnight(MONTH_DAYS);
+        let months = most(span, MONTH_DAYS);
+        let rest = span - months * calendar::midnight(MONTH_DAYS);
         let days = most(rest, 1);
         Interval { months: months as i32, days: days as i32, micros: (rest - days * i128::from(DAY)) as i64 }
     }

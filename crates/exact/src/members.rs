@@ -63,7 +63,7 @@ impl Members {
     /// The rows that equal a member, if there is a quick way to tell.
     pub(crate) fn find(&self, vector: &Vector) -> Option<BooleanBuffer> {
         if let Data::Text(texts) = &vector.data {
-            return Some(self.find_texts(texts));
+            return (!vector.ty.is_coded()).then(|| self.find_texts(texts));
         }
         let Number { digits: Digits::Narrow { values, min, max }, scale, .. } = Number::of(vector)? else {
             return None;

@@ -11,7 +11,7 @@ use crate::scalar::{float, regex, to_char};
 use crate::simplify::is_never_folded;
 use crate::value::no_cast;
 use crate::zone::Zone;
-use crate::{Code, Coercion, Dates, Error, Expr, Function, Numeric, Result, Type, Value};
+use crate::{Code, Coercion, Dates, Error, Expr, Function, Numeric, Result, Type, Value, nested};
 
 impl Function {
     /// The type that a quoted or NULL literal takes as argument `index`. Such arguments are `None` in `args`.
@@ -20,9 +20,9 @@ impl Function {
         let is_condition = |place: usize| *self == Case && place.is_multiple_of(2) && place + 1 < args.len();
         let peers = args.iter().enumerate().filter(|(place, _)| !is_condition(*place)).filter_map(|(_, ty)| *ty);
         // A literal keeps its own scale beside a decimal: '1.004' is not rounded to be compared with 1.00.
-        let peer =
-            peers.reduce(|a, b| a.common(b).unwrap_or(a)).map(|ty| if ty.is_numeric() { Type::Numeric } else { ty });
+        let peer = peers.reduce(|a, b| a.common(b).unwrap_or(a)).map(Type::undeclared);
         match (self, peer) {
+            _ if let Some(ty) = nested::signature::untyped_argument(self, index, args) => ty,
             // PostgreSQL reads it as a regular expression.
             (Substring, _) if args[1..].iter().all(Option::is_none) => Type::Text,
             _ if let Takes::Just(parameters, ..) = self.row().takes => {
@@ -159,7 +159,7 @@ fn resolve_converted(function: &Function, args: &[Expr]) -> Option<(Vec<Type>, T
         _ => Some(arg.clone()),
     };
     let adds_times = *function == Function::Add && args.iter().all(|arg| arg.ty() == Type::Time);
-    if adds_times {
+    if adds_times || *function == Function::MakeArray {
         return None;
     }
     resolve(function, &args.iter().map(convert).collect::<Option<Vec<_>>>()?).ok()
@@ -172,6 +172,9 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
     let types: Vec<Type> = args.iter().map(Expr::ty).collect();
     if let Some(in_floats) = float::signature(function, &types) {
         return Ok(in_floats);
+    }
+    if let Some(of_nested) = nested::signature::resolve(function, &types) {
+        return Ok(of_nested);
     }
     let is_real = |ty: &Type| ty.is_number() || ty.is_float();
     let unchanged = |ty: Type| (types.clone(), ty);
@@ -193,7 +196,15 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
             unchanged(Bool)
         }
         (IsNull | In(_) | Among(_), [_]) => unchanged(Bool),
+        (Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual | Same | Append, &[a, b])
+            if (a != b || *function == Append) && a.member().or(b.member()).is_some() =>
+        {
+            return Err(undefined(function, &types));
+        }
         (_, [a, b]) if (function.is_comparison() || *function == Same) && a.common(*b).is_some() => unchanged(Bool),
+        (NullIf, &[a, b]) if a.member().is_some() && a.undeclared() != b.undeclared() => {
+            return Err(undefined(&Equal, &types));
+        }
         (NullIf, &[a, b]) if a.common(b).is_some() => {
             let ty = if b.is_numeric() { a.as_numeric() } else { a };
             (vec![ty, b], ty)

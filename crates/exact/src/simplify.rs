@@ -45,6 +45,7 @@ impl Expr {
         match function {
             Cast => args[0].ty() == *ty || args[0].ty().has_stable_cast_to(*ty),
             Local(..) => true,
+            _ if function.shows_values() => true,
             Add | Subtract => *ty == Type::Timestamptz,
             DateTrunc | Extract | DatePart => args.iter().any(has_zone),
             _ if function.is_comparison() || matches!(function, Same | NullIf) => {
@@ -90,7 +91,8 @@ impl Type {
         let has_styles = |ty: Type| ty.is_moment() || ty == Type::Interval;
         let is_stable =
             |(one, other)| (one == Type::Timestamptz && other != one) || (one == Type::Text && has_styles(other));
-        [(self, to), (to, self)].into_iter().any(is_stable)
+        let (from, to) = (self.innermost(), to.innermost());
+        [(from, to), (to, from)].into_iter().any(is_stable)
     }
 }
 

@@ -12,6 +12,7 @@ impl Value {
             (Value::Numeric(a), Value::Numeric(b)) => a.scale > b.scale,
             (Value::Interval(a), Value::Interval(b)) => (a.months, a.days) > (b.months, b.days),
             (Value::Float(a), Value::Float(b)) => a < b,
+            (Value::Text(a), Value::Text(b)) => (a.len(), a) > (b.len(), b),
             _ => false,
         }
     }
@@ -24,7 +25,9 @@ impl Value {
             text.push_str(place);
         }
         text.push('|');
-        text.push_str(&self.to_text(ty).unwrap_or_default());
+        // Only a string of JSON can have another bar, and an array's text quotes its backslashes.
+        let bar = if ty.member().is_some() { r"\\u007c" } else { r"\u007c" };
+        text.push_str(&self.to_text(ty).unwrap_or_default().replace('|', bar));
         Value::Text(text.into())
     }
 
@@ -42,7 +45,7 @@ impl Value {
             Value::Bool(truth) => vec![truth.into()],
             Value::Int(number) => sortable_bytes(&Numeric::new(number, 0)),
             Value::Numeric(number) => sortable_bytes(&number),
-            // No text has a NUL.
+            // No canonical text has a NUL.
             Value::Text(text) => text.bytes().chain([0]).collect(),
             Value::Date(days) => signed(days.into()),
             Value::Timestamp(micros) => signed(micros.into()),

@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::calendar::{DATES, DAY, TIMESTAMPS};
 use crate::numeric::TENS;
-use crate::{Code, Error, Result};
+use crate::{Code, Error, MemberType, Result};
 
 /// The most digits that always fit 128 bits.
 pub(crate) const MAX_PRECISION: u32 = 38;
+pub(crate) const TEXTS: Type = Type::Array(MemberType::Text);
+pub(crate) const INTEGERS: Type = Type::Array(MemberType::Int4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Type {
@@ -34,16 +36,21 @@ pub enum Type {
     Interval,
     Float4,
     Float8,
-    /// Text that clients are told is `jsonb`. Only results hold it.
-    Json,
+    /// Its values, like an array's, are texts in a code: see `nested`.
+    #[serde(rename = "Json")]
+    Jsonb,
     /// A time of day, without a zone.
     Time,
     Uuid,
+    /// JSON as it was written. SQL cannot compare it, and plans compare its bytes.
+    #[serde(rename = "JsonText")]
+    Json,
+    Array(MemberType),
 }
 
 impl Type {
     /// How values of this type travel in Arrow. Equal bytes mean identical values, and byte order is SQL's order
-    /// (for intervals and floats, once they are canonical).
+    /// (for intervals, floats, `jsonb` and arrays, once they are canonical).
     pub fn arrow(self) -> DataType {
         match self {
             Type::Bool => DataType::Boolean,
@@ -53,7 +60,7 @@ impl Type {
             Type::Decimal { precision: Some(..=18), scale } => DataType::Decimal64(18, scale as i8),
             Type::Decimal { precision: Some(_), scale } => DataType::Decimal128(38, scale as i8),
             Type::Decimal { precision: None, .. } | Type::Numeric => DataType::BinaryView,
-            Type::Text | Type::Json | Type::Uuid => DataType::Utf8View,
+            Type::Text | Type::Jsonb | Type::Uuid | Type::Json | Type::Array(_) => DataType::Utf8View,
             Type::Time => DataType::Time64(TimeUnit::Microsecond),
             Type::Date => DataType::Date32,
             Type::Timestamp | Type::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, None),
@@ -75,12 +82,27 @@ impl Type {
     /// Whether values can be equal without being identical, as 1.0 and 1.00 are, or 0 and -0.
     /// See [`crate::Function::Canonical`].
     pub fn has_synonyms(self) -> bool {
-        matches!(self, Type::Numeric | Type::Interval) || self.is_float()
+        matches!(self.innermost(), Type::Numeric | Type::Interval | Type::Jsonb | Type::Float4 | Type::Float8)
     }
 
-    /// Whether its values are [`crate::Value::Text`], and compare as their bytes do.
+    /// Whether its values are [`crate::Value::Text`], which compare as their bytes do unless it has synonyms.
     pub fn is_held_as_text(self) -> bool {
-        matches!(self, Type::Text | Type::Json | Type::Uuid)
+        matches!(self, Type::Text | Type::Uuid) || self.is_nested()
+    }
+
+    /// Whether it is `json`, `jsonb` or an array.
+    pub fn is_nested(self) -> bool {
+        self == Type::Json || self.is_coded()
+    }
+
+    /// Whether the text that holds a value is not the one that shows it.
+    pub fn is_coded(self) -> bool {
+        matches!(self, Type::Jsonb | Type::Array(_))
+    }
+
+    /// Whether SQL can compare, group and sort its values.
+    pub fn is_comparable(self) -> bool {
+        self.innermost() != Type::Json
     }
 
     /// Whether vectors hold its values as integers, where they fit.
@@ -92,6 +114,7 @@ impl Type {
     pub fn common(self, other: Type) -> Option<Type> {
         match (self, other) {
             _ if self == other => Some(self),
+            (Type::Array(a), Type::Array(b)) => a.ty().common(b.ty())?.array(),
             _ if self.is_integer() && other.is_integer() => Some(self.max(other)),
             _ if self.is_number() && other.is_number() => Some(match (self.as_numeric(), other.as_numeric()) {
                 (Type::Decimal { precision: a, scale }, Type::Decimal { precision: b, scale: same })
@@ -117,6 +140,9 @@ impl Type {
             _ if (real(self) && real(to)) || (self.is_moment() && to.is_moment()) => {
                 Some(if self < to { Coercion::Implicit } else { Coercion::Assignment })
             }
+            (Type::Array(from), Type::Array(to)) => from.ty().coercion(to.ty()),
+            (Type::Json, Type::Jsonb) | (Type::Jsonb, Type::Json) => Some(Coercion::Assignment),
+            (Type::Jsonb, _) if real(to) || to == Type::Bool => Some(Coercion::Explicit),
             (Type::Time, Type::Interval) => Some(Coercion::Implicit),
             (Type::Timestamp | Type::Timestamptz | Type::Interval, Type::Time) => Some(Coercion::Assignment),
             (_, Type::Text) => Some(Coercion::Assignment),
@@ -150,6 +176,15 @@ impl Type {
             Type::Int2 => Type::decimal(Some(5), 0),
             Type::Int4 => Type::decimal(Some(10), 0),
             Type::Int8 => Type::decimal(Some(19), 0),
+            _ => self,
+        }
+    }
+
+    /// Without a precision or a scale, be it of its members.
+    pub fn undeclared(self) -> Type {
+        match self {
+            Type::Decimal { .. } => Type::Numeric,
+            Type::Array(MemberType::Decimal(..)) => Type::Array(MemberType::Numeric),
             _ => self,
         }
     }
@@ -205,7 +240,9 @@ impl Type {
             Type::Interval => (1186, 16),
             Type::Float4 => (700, 4),
             Type::Float8 => (701, 8),
-            Type::Json => (3802, -1),
+            Type::Jsonb => (3802, -1),
+            Type::Json => (114, -1),
+            Type::Array(member) => (member.oid_of_array(), -1),
             Type::Time => (1083, 8),
             Type::Uuid => (2950, 16),
         }
@@ -226,7 +263,9 @@ impl Type {
             Type::Interval => "interval",
             Type::Float4 => "real",
             Type::Float8 => "double precision",
-            Type::Json => "jsonb",
+            Type::Jsonb => "jsonb",
+            Type::Json => "json",
+            Type::Array(member) => member.name_of_array(),
             Type::Time => "time without time zone",
             Type::Uuid => "uuid",
         }
@@ -238,6 +277,7 @@ impl std::fmt::Display for Type {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Type::Decimal { precision: Some(precision), scale } => write!(f, "numeric({precision},{scale})"),
+            Type::Array(member) => write!(f, "{}[]", member.ty()),
             _ => f.write_str(self.name()),
         }
     }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use num_traits::{Signed, ToPrimitive};
 use serde::{Deserialize, Serialize};
 
+use crate::nested::code::{self, Item};
 use crate::numeric::{Rounding, write_decimal};
-use crate::{Code, Error, Interval, Numeric, Result, Type, calendar, moment, uuid};
+use crate::{Code, Dates, Error, Interval, Numeric, Result, Type, calendar, moment, nested, uuid};
 
 /// `==` is identity: 1.0 and 1.00 differ. [`Value::compare`] is SQL's comparison.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -74,7 +75,8 @@ impl Value {
                 }
             }
             Type::Decimal { .. } | Type::Numeric => Ok(Value::Numeric(Numeric::parse(text)?.fit(ty)?)),
-            Type::Text | Type::Json => Ok(Value::Text(text.into())),
+            Type::Text => Ok(Value::Text(text.into())),
+            Type::Json | Type::Jsonb | Type::Array(_) => nested::parse(text, ty, Dates::default()),
             Type::Date | Type::Timestamp | Type::Timestamptz | Type::Time => {
                 moment::DateOrder::MonthFirst.read(text, ty)
             }
@@ -165,6 +167,10 @@ impl Value {
             Value::Numeric(Numeric { digits, scale }) => {
                 write_decimal(digits.is_negative(), &digits.magnitude().to_string(), *scale, out);
             }
+            Value::Text(code) if ty == Type::Jsonb => out.extend(nested::jsonb::text(Item(code)).bytes()),
+            Value::Text(code) if let Some(member) = ty.member() => {
+                out.extend(nested::array::text(code, member, Dates::default()).expect("UTC shows any instant").bytes())
+            }
             Value::Text(text) => out.extend_from_slice(text.as_bytes()),
             Value::Timestamp(micros) if ty == Type::Time => moment::write_time(*micros as u64, out),
             Value::Date(days) => moment::write_date((*days).into(), out),
@@ -204,21 +210,9 @@ impl Value {
         }
     }
 
-    /// The text of what PostgreSQL's `to_jsonb` gives.
-    pub fn to_json(&self, ty: Type) -> String {
-        let Some(text) = self.to_text(ty) else { return "null".into() };
-        match self {
-            Value::Bool(truth) => truth.to_string(),
-            Value::Int(_) | Value::Numeric(_) => text,
-            Value::Text(_) if ty == Type::Json => text,
-            Value::Float(_) => Numeric::parse(&text).map_or_else(|_| json_string(&text), |number| number.to_string()),
-            Value::Timestamp(micros) if ty != Type::Time => {
-                let mut iso = Vec::new();
-                moment::write_timestamp(*micros, b'T', if ty == Type::Timestamptz { "+00:00" } else { "" }, &mut iso);
-                json_string(&String::from_utf8_lossy(&iso))
-            }
-            _ => json_string(&text),
-        }
+    /// The text of what PostgreSQL's `to_json` gives in UTC.
+    pub fn to_json(&self, ty: Type) -> Result<String> {
+        nested::json_of(self, ty, Dates::default())
     }
 
     /// SQL's order, for values of comparable types. NULL is the greatest.
@@ -231,7 +225,7 @@ impl Value {
             (Value::Int(a), Value::Numeric(b)) => Numeric::new(*a, 0).compare(b),
             (Value::Date(a), Value::Timestamp(b)) => calendar::midnight((*a).into()).cmp(&(*b).into()),
             (Value::Numeric(_), Value::Int(_)) | (Value::Timestamp(_), Value::Date(_)) => other.compare(self).reverse(),
-            (Value::Text(a), Value::Text(b)) => a.cmp(b),
+            (Value::Text(a), Value::Text(b)) => code::compare(a, b),
             (Value::Date(a), Value::Date(b)) => a.cmp(b),
             (Value::Interval(a), Value::Interval(b)) => a.span().cmp(&b.span()),
             (Value::Float(a), Value::Float(b)) => {
@@ -247,6 +241,7 @@ impl Value {
         match self {
             Value::Numeric(number) => Value::Numeric(number.normalized()),
             Value::Interval(interval) => Value::Interval(interval.canonical()),
+            Value::Text(text) if code::hides(text) => Value::Text(code::canonical(text).into()),
             // Adding zero turns a negative zero into a positive one.
             Value::Float(bits) => Value::float(f64::from_bits(*bits) + 0.0),
             _ => self.clone(),
@@ -259,6 +254,7 @@ impl Value {
         match (self, to) {
             _ if from == to => Ok(self.clone()),
             (Value::Null, _) => Ok(Value::Null),
+            _ if from.is_nested() => nested::cast(self, from, to, Dates::default()),
             (Value::Text(text), _) => Value::parse(text, to),
             (Value::Bool(truth), Type::Text) => Ok(Value::Text(truth.to_string().into())),
             (_, Type::Text) => Ok(Value::Text(text().into())),
@@ -368,16 +364,4 @@ fn is_nearest_to(text: &str, number: f64, ty: Type) -> bool {
         }
         _ => reads_back(text),
     }
-}
-
-fn json_string(text: &str) -> String {
-    let mut quoted = String::from('"');
-    for c in text.chars() {
-        match "\"\\\x08\x0c\n\r\t".find(c) {
-            Some(place) => quoted.extend(['\\', b"\"\\bfnrt"[place].into()]),
-            None if c < ' ' => quoted += &format!("\\u{:04x}", c as u32),
-            None => quoted.push(c),
-        }
-    }
-    quoted + "\""
 }

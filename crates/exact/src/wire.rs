@@ -6,7 +6,7 @@ use num_traits::Signed;
 use crate::calendar::{self, Civil};
 use crate::numeric::{MAX_SCALE, Rounding, big_ten, not_finite};
 use crate::value::utf8;
-use crate::{Code, Error, Interval, Numeric, Result, Type, Value, uuid};
+use crate::{Code, Error, Interval, Numeric, Result, Type, Value, nested, uuid};
 
 /// The day that PostgreSQL counts from.
 const EPOCH_DAYS: i64 = Civil::new(2000, 1, 1).days();
@@ -37,7 +37,9 @@ impl Value {
                 micros @ 0..=calendar::DAY => Value::Timestamp(micros),
                 _ => return Err(Error::new(Code::DATETIME_OVERFLOW, "time out of range")),
             },
-            Type::Json => Value::Text(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?.into()),
+            Type::Jsonb => Value::parse(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?, ty)?,
+            Type::Json => Value::parse(utf8(bytes)?, ty)?,
+            Type::Array(member) => nested::array::read_binary(bytes, member.ty())?,
             Type::Date => match i32::from_be_bytes(exactly(bytes)?) {
                 i32::MIN | i32::MAX => return Err(not_finite("infinity")),
                 days => Value::Date(calendar::date(i64::from(days) + EPOCH_DAYS)?),
@@ -68,7 +70,11 @@ impl Value {
             (Value::Int(number), Type::Int4) => out.extend((*number as i32).to_be_bytes()),
             (Value::Int(number), _) => out.extend(number.to_be_bytes()),
             (Value::Numeric(number), _) => write_numeric(number, out),
-            (Value::Text(text), Type::Json) => out.extend([JSONB_VERSION].into_iter().chain(text.bytes())),
+            (_, Type::Jsonb) => {
+                out.push(JSONB_VERSION);
+                self.write_text(ty, out);
+            }
+            (_, Type::Array(member)) => self.write_array(member.ty(), member.ty().oid_and_size().0, out),
             (Value::Text(text), Type::Uuid) => out.extend(uuid::parse(text).expect("it was read").to_be_bytes()),
             (Value::Text(text), _) => out.extend_from_slice(text.as_bytes()),
             (Value::Timestamp(micros), Type::Time) => out.extend(micros.to_be_bytes()),

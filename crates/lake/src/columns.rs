@@ -7,6 +7,7 @@ use language::TableColumn;
 use serde::{Deserialize, Serialize};
 
 use crate::names::places_of;
+use crate::nested::Layout;
 use crate::parquet_file::StoredField;
 
 /// Those of a lake's table for which we have a type.
@@ -28,19 +29,29 @@ pub(crate) struct LakeColumn {
     pub stored_names: Vec<String>,
     /// Its value in a file that lacks it.
     pub default: Value,
+    /// Present if it has parts, and the table's format says which.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub layout: Option<Layout>,
 }
 
 impl LakeColumn {
     /// One that files have under its own name, if at all.
     pub fn named(name: &str, ty: Type) -> LakeColumn {
         let (stored_names, name) = (vec![name.to_owned()], language::truncated(name).to_owned());
-        LakeColumn { name, ty, field_id: None, stored_names, default: Value::Null }
+        LakeColumn { name, ty, field_id: None, stored_names, default: Value::Null, layout: None }
+    }
+
+    /// The same, for one of a table's format.
+    pub fn laid_out(name: &str, layout: Layout) -> LakeColumn {
+        let ty = layout.ty();
+        LakeColumn { layout: ty.is_nested().then_some(layout), ..LakeColumn::named(name, ty) }
     }
 }
 
 /// Whether a cast from one type to the other keeps each value, or else fails.
 pub(crate) fn is_lossless(from: Type, to: Type) -> bool {
     match (from, to) {
+        (Type::Array(_), Type::Array(_)) => is_lossless(from.innermost(), to.innermost()),
         (Type::Decimal { scale: from, .. }, Type::Decimal { scale: to, .. }) => from <= to,
         (Type::Float4 | Type::Int2 | Type::Int4, Type::Float8) | (Type::Decimal { .. }, Type::Numeric) => true,
         // A file's float becomes the shortest decimal that stands for it.
@@ -54,6 +65,9 @@ pub(crate) fn is_lossless(from: Type, to: Type) -> bool {
 pub fn common_type(one: Type, other: Type) -> Option<Type> {
     if one == other {
         return Some(one);
+    }
+    if let Some((one, other)) = one.member().zip(other.member()) {
+        return common_type(one, other)?.array();
     }
     let in_sql = one.common(other).map(|ty| if ty.is_numeric() { Type::Numeric } else { ty })?;
     [in_sql, Type::Float8, Type::Numeric].into_iter().find(|ty| is_lossless(one, *ty) && is_lossless(other, *ty))

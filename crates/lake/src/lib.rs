@@ -26,6 +26,7 @@ mod formats;
 pub mod kept;
 mod lakes;
 mod names;
+mod nested;
 mod parquet_file;
 mod scan;
 mod shape;

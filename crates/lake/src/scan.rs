@@ -165,7 +165,11 @@ impl OpenFile {
             let array = match place {
                 Place::Constant(value) => Ok(Vector::constant(value.clone(), column.ty, stored.num_rows()).to_arrow()),
                 Place::Stored(field) => {
-                    converted(stored.column(self.fields.partition_point(|at| at < field)), column.ty)
+                    let array = stored.column(self.fields.partition_point(|at| at < field));
+                    match &column.layout {
+                        Some(layout) => layout.as_today(array).and_then(|array| converted(&array, column.ty)),
+                        None => converted(array, column.ty),
+                    }
                 }
             };
             let array = array.and_then(|array| match array.null_count() > 0 && !self.file.bounds(position).nullable {

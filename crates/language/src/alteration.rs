@@ -240,8 +240,8 @@ impl CreateTableAs {
             (column.ty, column.max_chars) = match (declared, column.ty) {
                 (Some(Declared { ty, max_chars }), _) => (ty, max_chars),
                 // That all its values have one scale is true of this query, and need not be of rows that come later.
-                (None, Type::Decimal { .. }) => (Type::Numeric, None),
-                (None, Type::Interval | Type::Json) => {
+                (None, ty) if ty != ty.undeclared() => (ty.undeclared(), None),
+                (None, Type::Interval) => {
                     return Err(Error::unsupported(format_args!("a column of type {}", column.ty))
                         .with_hint(format!("Cast {} to text.", crate::quote(&column.name))));
                 }

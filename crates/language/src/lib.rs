@@ -35,8 +35,8 @@ pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::types::declared as declared_type;
 pub use bind::{
-    Argument, Binder, Declared, Mark, Relations, Shown, Traceable, array_member, array_members, column_name_of_type,
-    fallback_column_name, own_column_name, refuses_a_misreading,
+    Argument, Binder, Declared, Mark, Relations, Shown, Traceable, column_name_of_type, fallback_column_name,
+    own_column_name, refuses_a_misreading,
 };
 pub use constraint::{CheckText, DropIndex, KeyKind, ReferenceOptions, WrittenConstraint, WrittenRule};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};

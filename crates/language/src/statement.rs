@@ -351,6 +351,8 @@ pub enum Format {
     Parquet,
     /// PostgreSQL's own, only from and to the client.
     Binary,
+    /// An object for each row.
+    Json,
 }
 
 /// With the format's defaults filled in.

@@ -15,7 +15,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::parse::tokens::{join_continued_strings, raw_tokens};
 use crate::syntax::{ANSWER_FUNCTIONS, start};
-use crate::{Rewritten, array_members, string_literal};
+use crate::{Rewritten, string_literal};
 
 const HEAD: &str = "stored_";
 
@@ -26,7 +26,7 @@ pub fn with_literals_as_stored(text: &str, written: Dates, reader: Dates) -> Str
         return text.to_owned();
     }
     let differs = |string: &str| {
-        let mut parts = array_members(string).into_iter().flatten().flatten().chain([string.to_owned()]);
+        let mut parts = exact::array_members(string).into_iter().flatten().flatten().chain([string.to_owned()]);
         parts.any(|part| written.read(&part, Type::Timestamptz).ok() != reader.read(&part, Type::Timestamptz).ok())
     };
     // For each open parenthesis, whether it has the arguments of `what_if` or its kin, which are SQL themselves.

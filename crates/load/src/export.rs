@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, AsArray, ListArray, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit, TimestampMicrosecondType};
 use bytes::Bytes;
 use exact::{Code, Error, Result, Type, Vector};
@@ -22,7 +22,10 @@ pub fn to_parquet(call: &Call, Rows { fields, batches, .. }: Rows) -> Result<Box
     if let Some(name) = fields.iter().map(|field| &field.name).duplicates().next() {
         return Err(Error::new(Code::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")));
     }
-    for field in fields.iter().filter(|field| field.ty.is_numeric() && stored_type(field.ty) == DataType::Utf8) {
+    for field in fields
+        .iter()
+        .filter(|field| field.ty.innermost().is_numeric() && stored_type(field.ty.innermost()) == DataType::Utf8)
+    {
         call.notice(format!(
             "column \"{}\" has no fixed scale, and is written as text; a cast to numeric(p,s) gives it one",
             field.name
@@ -55,6 +58,7 @@ fn stored_type(ty: Type) -> DataType {
             DataType::Decimal128(precision.unwrap_or(38).max(scale as u8).max(1), scale as i8)
         }
         Type::Decimal { .. } | Type::Numeric | Type::Interval => DataType::Utf8,
+        _ if let Some(member) = ty.member() => DataType::new_list(stored_type(member), true),
         _ if ty.arrow() == DataType::Utf8View => DataType::Utf8,
         Type::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
         _ => ty.arrow(),
@@ -69,6 +73,12 @@ fn stored(values: &Vector) -> Result<ArrayRef> {
         ty @ DataType::Decimal128(_, scale) => {
             let bounded = values.cast(Type::Decimal { precision: Some(38), scale: scale as u16 })?.to_arrow();
             Arc::new(bounded.as_primitive::<arrow::datatypes::Decimal128Type>().clone().with_data_type(ty))
+        }
+        DataType::List(field) => {
+            let lists = values.values().map(|array| array.members(values.ty.innermost())).collect_vec();
+            let members = stored(&Vector::from_values(&lists.concat(), values.ty.innermost()))?;
+            let offsets = arrow::buffer::OffsetBuffer::from_lengths(lists.iter().map(Vec::len));
+            Arc::new(ListArray::new(field, offsets, members, values.validity()))
         }
         ty @ DataType::Timestamp(..) => {
             Arc::new(values.to_arrow().as_primitive::<TimestampMicrosecondType>().clone().with_data_type(ty))

@@ -53,6 +53,7 @@ impl CopyIn {
             Format::Text | Format::Csv => {
                 delimited::read(&loader, pieces, vec![], options.clone(), None, load.target.clone())
             }
+            Format::Json => crate::json::read(&loader, pieces, vec![], options.clone(), load.target.clone()),
             Format::Binary => crate::binary::read(pieces, load.target.clone()),
             Format::Parquet => crate::files::sent::read_parquet(pieces, load.target.clone()),
         };

@@ -173,7 +173,7 @@ FROM given.inputs JOIN given.relations v ON v.id = reader JOIN given.relations t
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, r.name AS table_name, c.name AS column_name,
        number AS ordinal_position, default_value AS column_default, CASE WHEN is_not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
-       sql_name AS data_type, _pg_char_max_length(type, modifier) AS character_maximum_length,
+       CASE WHEN sql_name LIKE '%[]' THEN 'ARRAY' ELSE sql_name END AS data_type, _pg_char_max_length(type, modifier) AS character_maximum_length,
        _pg_numeric_precision(type, modifier) AS numeric_precision, _pg_numeric_scale(type, modifier) AS numeric_scale,
        CASE WHEN t.name = 'numeric' THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
        CASE WHEN t.name = 'date' THEN 0 WHEN category IN ('D', 'T') THEN 6 END AS datetime_precision,
@@ -304,9 +304,10 @@ CREATE FUNCTION pg_collation_is_visible(wanted oid) RETURNS bool RETURN true;
 -- Descriptions
 
 CREATE FUNCTION format_type(wanted oid, modifier int4) RETURNS text RETURN CASE WHEN wanted = 0 THEN '-' ELSE (
-  SELECT sql_name || coalesce('(' || CASE name
-    WHEN 'numeric' THEN _pg_numeric_precision(id, modifier) || ',' || _pg_numeric_scale(id, modifier)
-    ELSE _pg_char_max_length(id, modifier)::text END || ')', '')
+  SELECT replace(sql_name, '[]', '') || coalesce('(' || CASE ltrim(name, '_')
+    WHEN 'numeric' THEN _pg_numeric_precision(1700, modifier) || ',' || _pg_numeric_scale(1700, modifier)
+    ELSE _pg_char_max_length(CASE name WHEN '_varchar' THEN 1043 ELSE id END, modifier)::text END || ')', '')
+    || CASE WHEN sql_name LIKE '%[]' THEN '[]' ELSE '' END
   FROM given.types WHERE id = wanted) END;
 CREATE FUNCTION _pg_char_max_length(type oid, modifier int4) RETURNS int4 RETURN
   CASE WHEN type IN (1042, 1043) AND modifier > 0 THEN modifier - 4 END;

@@ -1,7 +1,6 @@
 //! PostgreSQL's built-in types, as far as queries on the catalog need them.
 //!
-//! Their values are the engine's own. An object id is an integer, and whatever else the engine lacks is text, so an array is
-//! the text `{a,b}`.
+//! Their values are the engine's own. An object id is an integer, whatever else the engine lacks is text, and an array is one of those.
 
 use std::sync::LazyLock;
 
@@ -161,6 +160,9 @@ impl PgType {
             "interval" => Type::Interval,
             "time" => Type::Time,
             "uuid" => Type::Uuid,
+            "json" => Type::Json,
+            "jsonb" => Type::Jsonb,
+            _ if let Some(member) = self.member().filter(|_| !self.is_vector()) => member.held_as().declared_array(),
             _ => Type::Text,
         }
     }
@@ -172,16 +174,17 @@ impl PgType {
         if self.is_vector() {
             return text.split_whitespace().map(|member| Value::parse(member, ty)).collect();
         }
-        let malformed = || Error::new(Code::BAD_TEXT, format!("malformed array literal: \"{text}\""));
-        let members = language::array_members(text).ok_or_else(malformed)?.into_iter();
-        members.map(|member| member.map_or(Ok(Value::Null), |member| Value::parse(&member, ty))).collect()
+        Ok(if self.member().is_some() { array.clone() } else { Value::parse(text, ty.declared_array())? }.members(ty))
     }
 }
 
 /// The array of these members.
 pub fn array_of(members: &[Value], ty: Type) -> Result<Value> {
-    let inside = joined(members.iter().map(|member| language::array_member(member.to_text(ty))), ",")?;
-    Ok(text(format!("{{{}}}", as_str(&inside))))
+    limits::bounded(match ty.member() {
+        // One of arrays has their texts.
+        Some(_) => Value::array(members.iter().map(|member| member.to_text(ty).map_or(Value::Null, text)), Type::Text),
+        None => Value::array(members.iter().cloned(), ty),
+    })
 }
 
 /// Fails before the text gets too long.
@@ -211,7 +214,7 @@ pub fn text(text: impl AsRef<str>) -> Value {
 
 /// The precision and scale of a type that is declared with them, as PostgreSQL encodes those. It is -1 for any other.
 pub fn modifier_of(ty: Type) -> i32 {
-    match ty {
+    match ty.innermost() {
         Type::Decimal { precision: Some(digits), scale } => (i32::from(digits) << 16 | i32::from(scale)) + 4,
         _ => -1,
     }

@@ -261,10 +261,8 @@ async fn with_described_types(call: &Call, resolver: Resolver<'_>, statement: &S
     let (mut arguments, mut zones_of_values) = (call.arguments.to_vec(), call.zones_of_values.clone());
     for &place in &described.widened {
         let Argument::Untyped(text) = &arguments[place] else { continue };
-        let of_members = described.arrays.get(&place);
-        let ty = *described.shared.get(&place).or(of_members).unwrap_or(&described.parameters[place]);
+        let ty = *described.shared.get(&place).unwrap_or(&described.parameters[place]);
         let (value, zones) = ZoneRules::consulted_by(|| match text {
-            _ if of_members.is_some() => Ok(Argument::Array(text.clone(), ty)),
             Some(text) => call.dates.read(text, ty).map(|value| Argument::Typed(value, ty)),
             None => Ok(Argument::Typed(Value::Null, ty)),
         });

@@ -33,11 +33,9 @@ pub struct CopyOut {
 #[derive(Clone, Debug, Default)]
 pub struct Description {
     pub parameters: Vec<Type>,
-    /// The places of those that are arrays, each with the type of its members.
-    pub arrays: BTreeMap<usize, Type>,
     /// The places of those that got their type from the statement. Any other that was not declared is text for want of one.
     pub inferred: BTreeSet<usize>,
-    /// Those to which the statements of its scenario give different types, each with one that holds all their values or members.
+    /// Those to which the statements of its scenario give different types, each with one that holds all their values.
     pub shared: BTreeMap<usize, Type>,
     /// The places of those to which the points of a sweep would give different types.
     pub widened: BTreeSet<usize>,
@@ -50,7 +48,6 @@ impl Description {
     pub(crate) fn of_parameters(binder: &language::Binder) -> Description {
         Description {
             parameters: binder.argument_types(),
-            arrays: binder.array_arguments(),
             inferred: binder.inferred_arguments(),
             shared: binder.shared_arguments(),
             widened: BTreeSet::new(),
@@ -62,14 +59,11 @@ impl Description {
     pub(crate) fn widen_parameters(&mut self, there: &Description) {
         let widen = |own: &mut Type, other: Type| *own = own.common(other).unwrap_or(*own);
         for &place in &there.inferred {
-            let [own, other] = [&*self, there].map(|it| *it.arrays.get(&place).unwrap_or(&it.parameters[place]));
+            let [own, other] = [&*self, there].map(|it| it.parameters[place]);
             self.widened.extend((own != other && own.common(other).is_some()).then_some(place));
             widen(&mut self.parameters[place], there.parameters[place]);
-            if let Some((own, other)) = self.arrays.get_mut(&place).zip(there.arrays.get(&place)) {
-                widen(own, *other);
-            }
             if let Some(own) = self.shared.get_mut(&place) {
-                widen(own, *there.shared.get(&place).or(there.arrays.get(&place)).unwrap_or(&there.parameters[place]));
+                widen(own, *there.shared.get(&place).unwrap_or(&there.parameters[place]));
             }
         }
     }

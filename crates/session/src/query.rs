@@ -4,7 +4,7 @@ use algebra::Plan;
 use bytes::Bytes;
 use capture::ask;
 use dataflow::{Batches, Executor, Flow, statistics};
-use exact::{Dates, Error, Result};
+use exact::{Dates, Error, Result, Type, Value};
 use fallback::Fallback;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use language::{CopyOptions, Explain, Recipient, Select, WhatIf};
@@ -70,6 +70,18 @@ pub fn copy_out(rows: Rows, options: &CopyOptions, dates: Dates) -> Result<CopyO
             rows.batches.map_ok(|batch| stream::iter(0..batch.rows).map(move |row| Ok(binary_line(&batch, row))));
         return Ok(CopyOut { columns, is_binary: true, header: None, lines: lines.try_flatten().boxed() });
     }
+    if options.format == language::Format::Json {
+        let keys = rows.fields.iter().map(|field| Value::Text(field.name.as_str().into()).to_json(Type::Text));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let lines =
+            move |batch: Batch| stream::iter(Vec::from_iter((0..batch.rows).map(|row| json_line(&keys, &batch, row))));
+        return Ok(CopyOut {
+            columns,
+            is_binary: false,
+            header: None,
+            lines: rows.batches.map_ok(lines).try_flatten().boxed(),
+        });
+    }
     let dialect = Dialect::new(options).ok_or_else(|| Error::unsupported("Parquet to STDOUT"))?;
     let header = (options.header != language::Header::Absent).then(|| {
         let mut line = vec![];
@@ -84,6 +96,14 @@ pub fn copy_out(rows: Rows, options: &CopyOptions, dates: Dates) -> Result<CopyO
     });
     let lines = shown.map_ok(move |batch| stream::iter(lines(&batch, &dialect)).map(Ok));
     Ok(CopyOut { columns, is_binary: false, header, lines: lines.try_flatten().boxed() })
+}
+
+/// A `json` may have been written over several lines.
+fn json_line(keys: &[String], batch: &Batch, row: usize) -> Result<Bytes> {
+    let pair =
+        |(key, column): (&String, &exact::Vector)| Ok(format!("{key}:{}", column.value(row).to_json(column.ty)?));
+    let pairs = keys.iter().zip(&batch.columns).map(pair).collect::<Result<Vec<_>>>()?;
+    Ok(format!("{{{}}}\n", pairs.join(",").replace(['\n', '\r'], " ")).into())
 }
 
 fn binary_line(Batch { columns, .. }: &Batch, row: usize) -> Bytes {

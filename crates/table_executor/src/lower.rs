@@ -28,6 +28,7 @@ use crate::input::Read;
 use crate::join::Links;
 use crate::scan::{RowTest, RowTests, TableScan};
 use crate::step::{Operator, StepExec, partitions};
+use crate::window::is_over_parts;
 use crate::{Input, Inputs, Options, batch, schema};
 
 /// Fewer rows are not worth a further core.
@@ -121,14 +122,15 @@ impl<'a> Lowering<'a> {
             Plan::Scan { source, columns } => self.scan(plan, source, columns, demand).boxed(),
             Plan::Values { columns, rows } => std::future::ready(values(columns, rows)).boxed(),
             Plan::Keep { input, .. } => self.lower(input, demand),
+            Plan::Extend { .. } | Plan::Filter { .. } if is_over_parts(plan) => {
+                self.series(plan, demand.columns).boxed()
+            }
             Plan::Extend { input, column, value } => self.extend(plan, input, *column, value, demand).boxed(),
             Plan::Filter { input, conditions } => self.filter(input, conditions, demand.through(plan, input)).boxed(),
             Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, demand).boxed(),
             Plan::Aggregate { .. } => self.aggregate(plan, demand).boxed(),
             Plan::Window { input, window } => self.window(input, window, &demand.columns | &plan.reads()).boxed(),
-            Plan::Series { input, column, series } => {
-                self.series(input, *column, series, &demand.columns | &plan.reads()).boxed()
-            }
+            Plan::Series { .. } => self.series(plan, demand.columns).boxed(),
             Plan::Union { inputs, columns } => self.union(inputs, columns, demand).boxed(),
             Plan::Recursion { inputs, recursion } => self.recursion(inputs, recursion).boxed(),
             Plan::Sort { input, keys } => self.sort(input, keys, demand).boxed(),

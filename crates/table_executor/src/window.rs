@@ -13,6 +13,7 @@ use exact::{Column, Result, Series, SeriesCursor, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
+use crate::compute::{Compute, Link};
 use crate::failure::ours;
 use crate::frame::Frame;
 use crate::input::slices;
@@ -46,21 +47,44 @@ impl Lowering<'_> {
         Ok(Rows::new(StepExec::operator(Arc::new(step), vec![together], schema), outputs))
     }
 
-    /// As [`Lowering::window`].
-    pub(crate) async fn series(
-        &mut self,
-        input: &Plan,
-        column: Column,
-        series: &Series,
-        wanted: Wanted,
-    ) -> Result<Rows> {
+    /// A series, and the `Extend`s and `Filter`s over it up to the top of `plan`.
+    pub(crate) async fn series(&mut self, mut plan: &Plan, mut wanted: Wanted) -> Result<Rows> {
+        let (outputs, mut links) = (among(plan, &wanted), Vec::new());
+        let (input, column, series) = loop {
+            wanted.extend(plan.reads());
+            match plan {
+                Plan::Series { input, column, series } => break (input, *column, series.clone()),
+                Plan::Extend { column, value, .. } => links.push(Link::Extend(*column, value.clone())),
+                Plan::Filter { conditions, .. } => links.extend(conditions.iter().rev().cloned().map(Link::Filter)),
+                _ => {}
+            }
+            plan = row_by_row(plan).expect("a series is below");
+        };
+        links.reverse();
         let inputs = among(input, &wanted);
         let rows = self.lower(input, Demand::of(wanted)).await?.finish(&inputs);
-        let outputs = [&inputs[..], &[column]].concat();
-        let schema = schema(outputs.iter().map(|column| column.ty));
-        let step = SeriesStep { series: series.clone(), inputs, schema: schema.clone() };
-        Ok(Rows::new(StepExec::operator(Arc::new(step), vec![rows], schema), outputs))
+        let expanded = [&inputs[..], &[column]].concat();
+        let schema = schema(expanded.iter().map(|column| column.ty));
+        let then = Arc::new(Compute::new(expanded, links, outputs.clone()));
+        let step = SeriesStep { series, inputs, schema, then: then.clone() };
+        Ok(Rows::new(StepExec::operator(Arc::new(step), vec![rows], then.schema.clone()), outputs))
     }
+}
+
+/// The input of an operator that needs no step of its own.
+fn row_by_row(plan: &Plan) -> Option<&Plan> {
+    match plan {
+        Plan::Extend { input, .. } | Plan::Filter { input, .. } | Plan::Keep { input, .. } => Some(input),
+        _ => None,
+    }
+}
+
+/// Whether its rows are those of the parts of arrays or of JSON. Each has the whole value too until its part is picked, so
+/// that is done in the series' own step: between steps, a batch of long values is cut down to a few rows.
+pub(crate) fn is_over_parts(plan: &Plan) -> bool {
+    let lowest = std::iter::successors(Some(plan), |plan| row_by_row(plan)).last();
+    let has_parts = |column: &Column| column.ty.is_nested();
+    matches!(lowest, Some(Plan::Series { input, .. }) if input.columns().iter().any(has_parts))
 }
 
 #[derive(Debug)]
@@ -97,6 +121,7 @@ struct SeriesStep {
     series: Series,
     inputs: Vec<Column>,
     schema: SchemaRef,
+    then: Arc<Compute>,
 }
 
 impl SeriesStep {
@@ -120,7 +145,8 @@ impl SeriesStep {
 }
 
 impl Step for SeriesStep {
-    fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
-        Ok(inputs.remove(0).map(move |rows| self.clone().expand(rows?)).try_flatten().boxed())
+    fn start(self: Arc<Self>, mut inputs: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
+        let then = self.then.clone();
+        then.start(vec![inputs.remove(0).map(move |rows| self.clone().expand(rows?)).try_flatten().boxed()], context)
     }
 }

@@ -41,7 +41,7 @@ use serde::{Deserialize, Serialize};
 pub use evidence::Findings;
 use evidence::{Clue, Gathering};
 pub use outline::Outline;
-pub use report::{FurtherClues, Report, fields};
+pub use report::{FurtherClues, Report, fields, jsonb_list};
 pub use search::{Branch, Search, Set};
 
 /// Which questions a plan is to serve.

@@ -1,15 +1,13 @@
 //! The rows that answer `WHY NOT`.
 
-use std::collections::BTreeMap;
-
-use exact::{Code, Error, Expr, Fold, Result, Type, Value};
+use exact::{Code, Error, Expr, Fold, Function, Result, Type, Value};
 use language::{Field, Operator, OperatorKind, Parameter, Wording, string_literal};
 
 use crate::evidence::{About, Clue};
 use crate::{Findings, Relaxations, Set};
 
 pub fn fields() -> Vec<Field> {
-    let types = [Type::Text, Type::Json, Type::Text, Type::Json, Type::Text];
+    let types = [Type::Text, Type::Jsonb, Type::Text, Type::Jsonb, Type::Text];
     let names = ["verdict", "operators", "relaxed_sql", "row", "detail"];
     names.into_iter().zip(types).map(|(name, ty)| Field::new(name, ty)).collect()
 }
@@ -59,10 +57,10 @@ impl Report<'_> {
     }
 
     /// The row for a set whose relaxed query has a matching row. If the set is empty, the row was never missing.
-    pub fn explanation(&self, set: Set, sql: &str, findings: &Findings, further: FurtherClues) -> Vec<Value> {
+    pub fn explanation(&self, set: Set, sql: &str, findings: &Findings, further: FurtherClues) -> Result<Vec<Value>> {
         let (row, rank) = findings.first.as_ref().expect("the query has a matching row");
         let relaxed = self.operators(set);
-        let names: Vec<_> = relaxed.iter().map(|(_, operator)| json_string(&operator.name)).collect();
+        let names = relaxed.iter().map(|(_, operator)| text(&operator.name));
         let sentences = relaxed.iter().flat_map(|(at, operator)| match operator.kind {
             OperatorKind::Limit => vec![self.about_limit(operator, *rank)],
             _ => {
@@ -86,7 +84,9 @@ impl Report<'_> {
             Set::EMPTY => ("present", "The row is in the result.".to_owned()),
             _ => ("explained", sentences.collect::<Vec<_>>().join("\n")),
         };
-        [verdict, &format!("[{}]", names.join(", ")), sql, &self.json(row), &detail].map(text).into()
+        let row =
+            jsonb_object(self.fields.iter().zip(row).map(|(field, value)| (&*field.name, value.clone(), field.ty)))?;
+        Ok(vec![text(verdict), jsonb_list(names, Type::Text)?, text(sql), row, text(&detail)])
     }
 
     /// The row for a question that no set explains. For each of its conjuncts, `found` has the text, and whether some
@@ -113,7 +113,8 @@ impl Report<'_> {
             },
         };
         let detail = [vec![detail], further].concat().join("\n");
-        vec![text("no_source"), text("[]"), Value::Null, Value::Null, text(&detail)]
+        let no_operators = jsonb_list([], Type::Text).expect("an empty list is within every limit");
+        vec![text("no_source"), no_operators, Value::Null, Value::Null, text(&detail)]
     }
 
     /// For a search that has decided only the sets of fewer than `size` operators: says so in the last of its rows, and
@@ -229,19 +230,19 @@ impl Report<'_> {
             _ => None,
         }
     }
+}
 
-    fn json(&self, row: &[Value]) -> String {
-        json_object(self.fields.iter().zip(row).map(|(field, value)| (&*field.name, value.to_json(field.ty))))
+pub(crate) fn jsonb_object<'a>(members: impl Iterator<Item = (&'a str, Value, Type)>) -> Result<Value> {
+    let args = members.flat_map(|(key, value, ty)| [Expr::Literal(text(key), Type::Text), Expr::Literal(value, ty)]);
+    match Vec::from_iter(args) {
+        args if args.is_empty() => Value::parse("{}", Type::Jsonb),
+        args => Expr::call(Function::JsonbBuildObject, args)?.evaluate_row(&|_| Value::Null),
     }
 }
 
-/// As `jsonb` has it: shorter keys first, and the last value of a key that repeats.
-pub(crate) fn json_object<'a>(members: impl Iterator<Item = (&'a str, String)>) -> String {
-    let members = BTreeMap::from_iter(members.map(|(key, value)| ((key.len(), key), value))).into_iter();
-    format!(
-        "{{{}}}",
-        Vec::from_iter(members.map(|((_, key), value)| format!("{}: {value}", json_string(key)))).join(", ")
-    )
+pub fn jsonb_list(members: impl IntoIterator<Item = Value>, ty: Type) -> Result<Value> {
+    let array = Expr::Literal(Value::array(members, ty)?, ty.declared_array());
+    Expr::call(Function::ToJsonb, vec![array])?.evaluate_row(&|_| Value::Null)
 }
 
 /// An operator's clues that have a value.
@@ -263,8 +264,4 @@ fn literal(value: &Value, ty: Type) -> String {
 
 pub(crate) fn text(text: &str) -> Value {
     Value::Text(text.into())
-}
-
-fn json_string(string: &str) -> String {
-    text(string).to_json(Type::Text)
 }

@@ -47,6 +47,8 @@ pub struct Shapes {
     pub generous: bool,
     /// Whether every case has its scenarios swept and shared out, and not one in ten.
     pub families: bool,
+    /// Whether cases have JSON and arrays.
+    pub nested: bool,
 }
 
 impl Default for Shapes {
@@ -58,6 +60,7 @@ impl Default for Shapes {
             bills: false,
             generous: false,
             families: false,
+            nested: false,
         }
     }
 }
@@ -111,6 +114,7 @@ impl Case {
     pub fn of(shapes: Shapes, seed: u64) -> Case {
         let random = Random::new(seed).with_rarer_sql();
         let random = if shapes.generous { random.generous() } else { random };
+        let random = if shapes.nested { random.nested() } else { random };
         let random = if shapes.bills { random.with_bills() } else { random };
         let mut random = if shapes.wide { random.widened() } else { random };
         let tables = random.tables();

@@ -111,6 +111,9 @@ impl Random {
     }
 
     pub(super) fn any_type(&mut self) -> Type {
+        if self.nests(45) {
+            return *self.pick(&[Type::Jsonb, Type::Integers]);
+        }
         if self.widely(30) {
             return *self.pick(&[Type::Real, Type::Float8, Type::Float8, Type::Timestamptz, Type::Timestamptz]);
         }
@@ -169,6 +172,8 @@ impl Random {
                 let fitting: Vec<_> = WORDS.iter().filter(|word| word.len() <= chars).collect();
                 format!("'{}'", self.pick(&fitting))
             }
+            Type::Jsonb => self.json_literal(),
+            Type::Integers => self.array_literal(),
             Type::Date => format!("DATE '{}'", self.pick(DATES)),
             Type::Timestamp => format!("TIMESTAMP '{} {}'", self.pick(DATES), self.pick(TIMES)),
         }

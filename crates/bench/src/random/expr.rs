@@ -1,7 +1,7 @@
 //! Expressions, conditions and parameters.
 
-use super::Random;
 use super::templates::{self, AGGREGATES, ANY, COMPARISONS, POLYNOMIAL, SUMS, WIDE_AGGREGATES};
+use super::{Random, nested};
 use crate::sql::{Expr, Form, Kind, Parameter, Type};
 
 const MAX_PARAMETERS: usize = 3;
@@ -43,6 +43,9 @@ impl Random {
     }
 
     fn templates(&mut self, kind: Kind) -> templates::Templates {
+        if let Some(templates) = nested::returning(kind).filter(|_| self.nests(30)) {
+            return templates;
+        }
         if self.widely(12) { templates::widely_returning(kind) } else { templates::returning(kind) }
     }
 
@@ -109,7 +112,7 @@ impl Random {
             Kind::Timestamp => Type::Timestamp,
             Kind::Float => Type::Float8,
             Kind::Zoned => Type::Timestamptz,
-            Kind::Boolean | Kind::Text | Kind::Interval => return None,
+            Kind::Boolean | Kind::Text | Kind::Interval | Kind::Json | Kind::Array => return None,
         };
         let bound = if self.chance(25) {
             self.bound_with_synonyms(expr.kind, &samples)?
@@ -137,6 +140,7 @@ impl Random {
     pub(super) fn aggregate(&mut self, scope: &[Operand]) -> Expr {
         let options = if self.as_a_tariff() { SUMS } else { AGGREGATES };
         let options = if self.widely(20) { WIDE_AGGREGATES } else { options };
+        let options = if self.nests(25) { nested::AGGREGATES } else { options };
         let (kind, template) = self.weighted(options);
         let template = format!("{template}{}", if self.chance(12) { " FILTER (WHERE {b})" } else { "" });
         let depth = self.weighted(&[(3, 0), (4, 1), (3, 2), (1, 3)]);
@@ -162,6 +166,8 @@ impl Random {
             Kind::Interval => Type::Interval,
             Kind::Float => Type::Float8,
             Kind::Zoned => Type::Timestamptz,
+            Kind::Json => Type::Jsonb,
+            Kind::Array => Type::Integers,
         };
         if self.chance(2) {
             return Expr::literal(kind, format!("CAST(NULL AS {ty})"));
@@ -197,9 +203,11 @@ impl Random {
                 }
                 // The last value is left outside the domain, and the default is taken from its middle.
                 let inside = &values[..values.len() - 1];
+                let sorts_as_spelled =
+                    !matches!(ty, Type::Text | Type::Interval | Type::Timestamptz | Type::Jsonb | Type::Integers);
                 let domain = match self.between(0..=2) {
                     0 => Some(format!("IN ({})", inside.join(", "))),
-                    1 if !matches!(ty, Type::Text | Type::Interval | Type::Timestamptz) && !self.harsh => {
+                    1 if sorts_as_spelled && !self.harsh => {
                         Some(format!("BETWEEN {} AND {}", inside[0], inside[inside.len() - 1]))
                     }
                     _ => None,

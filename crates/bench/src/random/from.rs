@@ -3,6 +3,7 @@
 use super::Random;
 use super::data::KEY_NAMES;
 use super::expr::Operand;
+use super::nested::MAX_PARTS;
 use super::query::DIRECTIONS;
 use crate::sql::{Expr, Form, Item, Join, Kind, Order, Query, Relation, Select, Source, Table};
 
@@ -48,6 +49,10 @@ impl Random {
         for place in 0..if self.chain { self.between(3..=4) } else { count } {
             if place > 0 && !self.tariff && body.rows * MAX_LATERAL_ROWS <= max_rows && self.widely(15) {
                 self.join_laterally(&mut body, nesting.saturating_sub(1), commas);
+                continue;
+            }
+            if place > 0 && !self.chain && body.rows * MAX_PARTS <= max_rows && self.nests(20) {
+                self.join_parts(&mut body, commas);
                 continue;
             }
             let in_turn = self.sources.get(place).cloned().filter(|next| next.rows <= max_rows && self.as_a_tariff());
@@ -116,6 +121,17 @@ impl Random {
             query.limit = Some(Expr::literal(Kind::Integer, self.between(1..=MAX_LATERAL_ROWS).to_string()));
             body.rows *= MAX_LATERAL_ROWS;
         }
+        self.add_lateral(body, query, commas);
+    }
+
+    /// Adds the parts of an array or of JSON that the relations before it hold.
+    fn join_parts(&mut self, body: &mut Body, commas: bool) {
+        let items = vec![Item { expr: self.parts(&body.scope), alias: Some(self.fresh_name("c")) }];
+        body.rows *= MAX_PARTS;
+        self.add_lateral(body, Query::of(Select { items, ..Select::default() }), commas);
+    }
+
+    fn add_lateral(&mut self, body: &mut Body, query: Query, commas: bool) {
         let (readable, alias) = (self.outputs(&query, Source::Query(query.clone()), 1), self.fresh_name("r"));
         body.scope.extend(readable.operands(&alias));
         let join = if commas { Join::Comma } else { *self.pick(&[Join::Inner, Join::Left]) };

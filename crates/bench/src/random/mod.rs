@@ -16,6 +16,7 @@ mod data;
 mod expr;
 mod from;
 mod joined;
+mod nested;
 mod over;
 mod query;
 mod scenario;
@@ -40,6 +41,7 @@ pub struct Random {
     rarer_sql: bool,
     wide: bool,
     generous: bool,
+    nested: bool,
     /// Whether the query being written is a total over bills.
     bills: bool,
     /// Whether the case is a tariff whose joins are left joins, with a class on every table.
@@ -70,6 +72,7 @@ impl Random {
             rarer_sql: false,
             wide: false,
             generous: false,
+            nested: false,
             bills: false,
             chain: false,
             outer: Vec::new(),
@@ -97,6 +100,11 @@ impl Random {
     /// Lets the capture say `ALL`, and its statements use several lines at once.
     pub fn generous(self) -> Random {
         Random { generous: true, ..self }
+    }
+
+    /// Lets the case have JSON and arrays.
+    pub fn nested(self) -> Random {
+        Random { nested: true, ..self }
     }
 
     /// Makes the case a total over bills.

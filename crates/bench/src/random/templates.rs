@@ -1,7 +1,8 @@
 //! The operators, functions and aggregates that queries are made of, each with its weight.
 //!
 //! A hole's letter gives its argument's kind: `b`oolean, `i`nteger, `n`umber, `t`ext, `d`ate, time`s`tamp,
-//! inter`v`al, `f`loat, `z`oned, or `x` for the result's own. `I` and `N` are divisors, which are mostly kept from being zero.
+//! inter`v`al, `f`loat, `z`oned, `j`son, `a`rray, or `x` for the result's own.
+//! `I` and `N` are divisors, which are mostly kept from being zero.
 
 use crate::sql::Kind;
 
@@ -275,7 +276,7 @@ pub(super) fn widely_returning(kind: Kind) -> Templates {
         Kind::Text => &[(2, "CAST({f} AS text)"), (2, "CAST({z} AS text)"), (1, "substr({t}, '2')")],
         Kind::Date => &[(1, "CAST({z} AS date)")],
         Kind::Timestamp => &[(1, "({z} AT TIME ZONE 'America/New_York')"), (1, "CAST({z} AS timestamp)")],
-        Kind::Float | Kind::Zoned | Kind::Interval => returning(kind),
+        Kind::Float | Kind::Zoned | Kind::Interval | Kind::Json | Kind::Array => returning(kind),
     }
 }
 
@@ -290,6 +291,7 @@ pub(super) fn returning(kind: Kind) -> Templates {
         Kind::Date => DATE,
         Kind::Timestamp => TIMESTAMP,
         Kind::Interval => INTERVAL,
+        Kind::Json | Kind::Array => super::nested::returning(kind).expect("their own calls"),
     }
 }
 
@@ -304,6 +306,8 @@ pub(super) fn kind_of_hole(hole: &str, result: Kind) -> Kind {
         "d" => Kind::Date,
         "s" => Kind::Timestamp,
         "v" => Kind::Interval,
+        "j" => Kind::Json,
+        "a" => Kind::Array,
         _ => result,
     }
 }

@@ -23,6 +23,10 @@ pub enum Kind {
     Zoned,
     /// Only constants and parameters have it.
     Interval,
+    /// `jsonb`.
+    Json,
+    /// `integer[]`.
+    Array,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -30,6 +30,9 @@ pub enum Type {
     Timestamptz,
     /// For parameters only.
     Interval,
+    Jsonb,
+    /// `integer[]`.
+    Integers,
 }
 
 #[derive(Clone, Debug)]
@@ -73,6 +76,8 @@ impl Type {
             Type::Date => Kind::Date,
             Type::Timestamp => Kind::Timestamp,
             Type::Interval => Kind::Interval,
+            Type::Jsonb => Kind::Json,
+            Type::Integers => Kind::Array,
         }
     }
 }
@@ -82,6 +87,7 @@ impl fmt::Display for Type {
         match self {
             Type::Numeric { precision, scale } => write!(f, "numeric({precision},{scale})"),
             Type::AnyNumeric => f.write_str("numeric"),
+            Type::Integers => f.write_str("integer[]"),
             Type::Varchar(chars) => write!(f, "varchar({chars})"),
             other => f.write_str(&format!("{other:?}").to_lowercase()),
         }

@@ -20,7 +20,7 @@ const VARIABLES_READ_MAX: u64 = 20_000_000;
 
 pub fn fields() -> Vec<Field> {
     let texts = ["class", "action", "table", "scope", "use", "column", "type", "default", "least", "greatest"];
-    let fields = texts.map(|name| (name, Type::Text)).into_iter().chain([("values", Type::Json)]);
+    let fields = texts.map(|name| (name, Type::Text)).into_iter().chain([("values", Type::Jsonb)]);
     fields.map(|(name, ty)| Field::new(name, ty)).collect()
 }
 
@@ -55,14 +55,14 @@ pub async fn capture(call: &Call, scope: &Scope, name: &Name) -> Result<Rows> {
             };
             let column = &columns[position];
             let middle = [text(usage), text(&column.name), text(&column.ty.to_string()), Value::Null];
-            rows.push([&head[..], &middle, &known.shown(column.ty)].concat());
+            rows.push([&head[..], &middle, &known.shown(column.ty)?].concat());
         }
     }
     for parameter in &capture.declaration.parameters {
         let (name, ty) = (&parameter.name, parameter.ty);
         let head = [text(&format!("SET ${name}")), text("set"), Value::Null, Value::Null];
         let middle = [text("set"), text(name), text(&ty.to_string()), shown(&parameter.default, ty)];
-        rows.push([&head[..], &middle, &Known::declared(&parameter.domain).shown(ty)].concat());
+        rows.push([&head[..], &middle, &Known::declared(&parameter.domain).shown(ty)?].concat());
     }
     Ok(Rows::of_values(fields(), &rows))
 }
@@ -87,14 +87,13 @@ impl Known {
     }
 
     /// The list holds strings, which no reader of JSON turns into floats.
-    fn shown(self, ty: Type) -> [Value; 3] {
+    fn shown(self, ty: Type) -> Result<[Value; 3]> {
         let (least, greatest) = self.range.unwrap_or((Value::Null, Value::Null));
         let list = self.values.map(|values| {
             let present = values.iter().filter(|value| **value != Value::Null);
-            let members: Vec<_> = present.map(|value| shown(value, ty).to_json(Type::Text)).collect();
-            text(&format!("[{}]", members.join(", ")))
+            whynot::jsonb_list(present.map(|value| shown(value, ty)), Type::Text)
         });
-        [shown(&least, ty), shown(&greatest, ty), list.unwrap_or(Value::Null)]
+        Ok([shown(&least, ty), shown(&greatest, ty), list.unwrap_or(Ok(Value::Null))?])
     }
 }
 

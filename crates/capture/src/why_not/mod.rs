@@ -122,7 +122,7 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
             &written::for_today(call, found, sql).await?,
             &findings,
             FurtherClues::None,
-        ));
+        )?);
     } else {
         let with_switches = relaxations.declare(&capture.declaration);
         let mut explanations = Searcher::new(&inquiry, &question.whole, &with_switches).await?.run().await?;
@@ -148,7 +148,7 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
                 (_, Some((findings, relaxations))) => FurtherClues::OnTables(relaxations, findings),
                 _ => FurtherClues::None,
             };
-            rows.push(report.explanation(*set, &written::for_today(call, found, sql).await?, findings, clues));
+            rows.push(report.explanation(*set, &written::for_today(call, found, sql).await?, findings, clues)?);
         }
         if let Some(size) = explanations.undecided_from {
             call.notice(report.cut_short(size, &mut rows)?);

@@ -31,7 +31,7 @@ pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &What
         let mut trace = Trace::of_operators(&query, &values, question, care)?;
         let (tables, mut rows) = (Tables::of(call, &asked, &query, &mut trace).await?, vec![]);
         for count in &trace.counts {
-            rows.push(tables.tally(count).await?.row(count));
+            rows.push(tables.tally(count).await?.row(count)?);
         }
         // Each grouping set and each use of a `WITH` query has a copy of its operators.
         Result::<Vec<_>>::Ok(rows.into_iter().unique().collect())

@@ -59,9 +59,28 @@ pub fn long_padding(_: &Function, args: &[Expr], _: Type) -> bool {
     !matches!(args[1].literal(), Some(Value::Int(..0x1_0000)))
 }
 
+/// A `json` may have a string that is no text.
+pub fn written_json(_: &Function, args: &[Expr], _: Type) -> bool {
+    args.iter().any(|arg| arg.ty().innermost() == Type::Json)
+}
+
+pub fn null_start(_: &Function, args: &[Expr], _: Type) -> bool {
+    args.get(2).is_some_and(|start| start.literal().is_none_or(Value::is_null))
+}
+
+pub fn keys(function: &Function, args: &[Expr], ty: Type) -> bool {
+    let is_key = |key: &Expr| !key.ty().is_nested() && key.literal().is_some_and(|key| !key.is_null());
+    !args.len().is_multiple_of(2) || !args.iter().step_by(2).all(is_key) || written_json(function, args, ty)
+}
+
 pub fn cast(_: &Function, args: &[Expr], to: Type) -> bool {
-    let from = args[0].ty();
+    cast_between(args[0].ty(), to)
+}
+
+fn cast_between(from: Type, to: Type) -> bool {
     match (from, to) {
+        (Type::Array(from), Type::Array(to)) => cast_between(from.ty(), to.ty()),
+        (Type::Jsonb, _) => !matches!(to, Type::Text | Type::Json),
         (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => false,
         (Type::Text, _) => to != Type::Text,
         _ if from.is_float() => !matches!(to, Type::Text | Type::Float8),

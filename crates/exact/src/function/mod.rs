@@ -8,8 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::table::Nulls;
-pub(crate) use self::table::Takes;
 use self::table::{Failing, Written};
+pub(crate) use self::table::{Role, Takes};
 use crate::{Code, Dates, Error, Expr, Mapping, Members, Result, Roster, Type};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -162,10 +162,101 @@ pub enum Function {
     Draw,
     /// Whether computing the argument raises an error. It raises none itself.
     Fails,
-    /// A strict function that depends on a session's settings, as it is computed under these. [`Dates`] makes it.
+    /// A function that depends on a session's settings, as it is computed under these. [`Dates`] makes it.
     Local(Dates, Box<Function>),
     /// `key, descending, nulls first`: a text that sorts as the key does in that order, whatever follows it.
     Place,
+    /// `->`, with a key or an index.
+    Field,
+    /// `->>`.
+    FieldText,
+    /// `#>`.
+    Path,
+    /// `#>>`.
+    PathText,
+    /// `?`.
+    HasKey,
+    /// `?|`.
+    HasAnyKey,
+    /// `?&`.
+    HasAllKeys,
+    /// `@>`, of two `jsonb`s or two arrays.
+    Contains,
+    /// `<@`.
+    ContainedBy,
+    /// `&&`.
+    Overlaps,
+    /// `||`.
+    JsonbConcat,
+    /// `-`, with a key, an array of keys or an index.
+    JsonbDelete,
+    /// `#-`.
+    JsonbDeletePath,
+    JsonbSet,
+    JsonbInsert,
+    JsonbPretty,
+    JsonStripNulls,
+    JsonbStripNulls,
+    JsonTypeof,
+    JsonbTypeof,
+    JsonArrayLength,
+    JsonbArrayLength,
+    ToJson,
+    ToJsonb,
+    JsonBuildArray,
+    JsonbBuildArray,
+    JsonBuildObject,
+    JsonbBuildObject,
+    JsonObject,
+    JsonbObject,
+    /// `name, value, name, value, …`: a row as `json`.
+    RowToJson,
+    /// How many elements a list of JSON has. Anything else is an error.
+    JsonElements,
+    /// How many pairs an object has. Anything else is an error.
+    JsonPairs,
+    /// `object, place`: a key, counted from 1.
+    JsonKeyAt,
+    /// `list or object, place`: a value, counted from 1.
+    JsonValueAt,
+    /// A value of JSON as one of this type: a list as an array, null as NULL, and a scalar as its text would be read.
+    FromJson(Type),
+    /// `ARRAY[…]`, of one member at least.
+    MakeArray,
+    /// `array[place]`.
+    Element,
+    /// `array[first:last]`.
+    Slice,
+    /// `value, array`: whether the test holds of the value and any member, or all.
+    Quantified {
+        test: Box<Function>,
+        is_for_all: bool,
+    },
+    Cardinality,
+    ArrayLength,
+    ArrayLower,
+    ArrayUpper,
+    /// `array_ndims`.
+    ArrayDimensions,
+    /// `array_dims`.
+    ArrayBounds,
+    ArrayCat,
+    ArrayAppend,
+    ArrayPrepend,
+    ArrayRemove,
+    ArrayReplace,
+    ArrayPosition,
+    ArrayPositions,
+    ArrayFill,
+    TrimArray,
+    /// `width_bucket(value, bounds)`.
+    ArrayBucket,
+    ArrayToString,
+    StringToArray,
+    /// `regexp_match`.
+    RegexGroups,
+    /// `regexp_split_to_array`.
+    RegexSplit,
 }
 
 /// PostgreSQL's functions whose results differ from run to run, so that no rerun could confirm an answer.
@@ -174,7 +265,9 @@ const VOLATILE: &[&str] = &["random", "clock_timestamp", "statement_timestamp", 
 /// Common functions of PostgreSQL's that we lack, so that nobody is told that they do not exist.
 const LACKING: &str = "acos asin atan atan2 cbrt cos current_time degrees format gcd isfinite justify_days \
     justify_hours justify_interval lcm localtime make_timestamp num_nonnulls num_nulls overlay pi radians regexp_count \
-    regexp_instr regexp_match regexp_matches sin tan to_number trim_scale";
+    regexp_instr regexp_matches sin tan to_number trim_scale json_populate_record json_populate_recordset \
+    jsonb_path_exists jsonb_path_match jsonb_path_query jsonb_path_query_array jsonb_path_query_first \
+    jsonb_populate_record jsonb_populate_recordset jsonb_set_lax";
 
 impl Function {
     /// The function with this name, in lower case, or the reason that we have none.
@@ -228,7 +321,7 @@ impl Function {
     /// Whether its second argument is a regular expression.
     pub(crate) fn takes_regex(&self) -> bool {
         use Function::*;
-        matches!(self, RegexLike | RegexMatch | RegexGroup | RegexReplace)
+        matches!(self, RegexLike | RegexMatch | RegexGroup | RegexReplace | RegexGroups | RegexSplit)
     }
 
     /// Whether it sums a series for each value, and so costs as much as thousands of additions.

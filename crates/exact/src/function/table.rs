@@ -5,7 +5,8 @@
 
 use super::Function::{self, *};
 use super::failure;
-use crate::Type::{self, Bool, Date, Int4, Int8, Text};
+use crate::Type::{self, Bool, Date, Int4, Int8, Json, Jsonb, Text};
+use crate::types::{INTEGERS, TEXTS};
 use crate::{Expr, draw};
 
 #[derive(Clone, Copy)]
@@ -32,9 +33,21 @@ pub(crate) enum Written {
 pub(crate) enum Takes {
     /// Its parameters, how many of them are required, and its result.
     Just(&'static [Type], usize, Type),
+    /// The same, for any one type of members, which the arguments have in common.
+    Arrays(&'static [Role], usize, Role),
     /// Several types, among which `signature` chooses. It refuses those that it does not list.
     Overloads,
 }
+
+#[derive(Clone, Copy)]
+pub(crate) enum Role {
+    Array,
+    Member,
+    Fixed(Type),
+}
+
+const INTEGER: Role = Role::Fixed(Int4);
+const TEXT: Role = Role::Fixed(Text);
 
 /// When a function's result is NULL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +86,7 @@ macro_rules! table {
 
             #[inline]
             pub(crate) fn row(&self) -> Row {
-                use {Failing::*, Nulls::*, Takes::*, Written::*};
+                use {Failing::*, Nulls::*, Role::*, Takes::*, Written::*};
                 match self {
                     $(Function::$plain => Row { written: $written, takes: $takes, nulls: $nulls, failing: $fails },)*
                     $($holding => Row { written: $its_written, takes: $its_takes, nulls: $its_nulls, failing: $its_fails },)*
@@ -169,6 +182,66 @@ table! {
     RegexGroup:     Shown("substring"),             Just(&[Text, Text], 2, Text),             StrictOrMore, If(failure::regex);
     RegexReplace:   Called(&["regexp_replace"]),    Just(&[Text, Text, Text, Text], 3, Text), Strict,       If(failure::regex);
 
+    Field:          Infix("->"),                    Overloads,                                StrictOrMore, If(failure::written_json);
+    FieldText:      Infix("->>"),                   Overloads,                                StrictOrMore, If(failure::written_json);
+    Path:           Infix("#>"),                    Overloads,                                StrictOrMore, If(failure::written_json);
+    PathText:       Infix("#>>"),                   Overloads,                                StrictOrMore, If(failure::written_json);
+    HasKey:         InfixOr("?", "jsonb_exists"),   Just(&[Jsonb, Text], 2, Bool),            Strict,       No;
+    HasAnyKey:      InfixOr("?|", "jsonb_exists_any"), Just(&[Jsonb, TEXTS], 2, Bool),        Strict,       No;
+    HasAllKeys:     InfixOr("?&", "jsonb_exists_all"), Just(&[Jsonb, TEXTS], 2, Bool),        Strict,       No;
+    Contains:       Infix("@>"),                    Overloads,                                Strict,       No;
+    ContainedBy:    Infix("<@"),                    Overloads,                                Strict,       No;
+    JsonbConcat:    InfixOr("||", "jsonb_concat"),  Just(&[Jsonb, Jsonb], 2, Jsonb),          Strict,       No;
+    JsonbDelete:    Infix("-"),                     Overloads,                                Strict,       May;
+    JsonbDeletePath: Infix("#-"),                   Just(&[Jsonb, TEXTS], 2, Jsonb),          Strict,       May;
+    JsonbSet:       Called(&["jsonb_set"]),         Just(&[Jsonb, TEXTS, Jsonb, Bool], 3, Jsonb), Strict,   May;
+    JsonbInsert:    Called(&["jsonb_insert"]),      Just(&[Jsonb, TEXTS, Jsonb, Bool], 3, Jsonb), Strict,   May;
+    JsonbPretty:    Called(&["jsonb_pretty"]),      Just(&[Jsonb], 1, Text),                  Strict,       No;
+    JsonStripNulls: Called(&["json_strip_nulls"]),  Just(&[Json], 1, Json),                   Strict,       May;
+    JsonbStripNulls: Called(&["jsonb_strip_nulls"]), Just(&[Jsonb], 1, Jsonb),                Strict,       No;
+    JsonTypeof:     Called(&["json_typeof"]),       Just(&[Json], 1, Text),                   Strict,       No;
+    JsonbTypeof:    Called(&["jsonb_typeof"]),      Just(&[Jsonb], 1, Text),                  Strict,       No;
+    JsonArrayLength: Called(&["json_array_length"]), Just(&[Json], 1, Int4),                  Strict,       May;
+    JsonbArrayLength: Called(&["jsonb_array_length"]), Just(&[Jsonb], 1, Int4),               Strict,       May;
+    ToJson:         Called(&["to_json"]),           Overloads,                                Strict,       No;
+    ToJsonb:        Called(&["to_jsonb"]),          Overloads,                                Strict,       If(failure::written_json);
+    JsonBuildArray: Called(&["json_build_array"]),  Overloads,                                Never,        No;
+    JsonbBuildArray: Called(&["jsonb_build_array"]), Overloads,                               Never,        If(failure::written_json);
+    JsonBuildObject: Called(&["json_build_object"]), Overloads,                               Never,        If(failure::keys);
+    JsonbBuildObject: Called(&["jsonb_build_object"]), Overloads,                             Never,        If(failure::keys);
+    JsonObject:     Called(&["json_object"]),       Just(&[TEXTS, TEXTS], 1, Json),           Strict,       May;
+    JsonbObject:    Called(&["jsonb_object"]),      Just(&[TEXTS, TEXTS], 1, Jsonb),          Strict,       May;
+    RowToJson:      Shown("row_to_json"),           Overloads,                                Never,        If(failure::keys);
+    JsonElements:   Shown("elements"),              Overloads,                                Strict,       May;
+    JsonPairs:      Shown("pairs"),                 Overloads,                                Strict,       May;
+    JsonKeyAt:      Shown("key_at"),                Overloads,                                StrictOrMore, If(failure::written_json);
+    JsonValueAt:    Shown("value_at"),              Overloads,                                StrictOrMore, No;
+
+    MakeArray:      Shown("ARRAY"),                 Overloads,                                Never,        No;
+    Element:        Shown("element"),               Arrays(&[Array, INTEGER], 2, Member),     StrictOrMore, No;
+    Slice:          Shown("slice"),                 Arrays(&[Array, INTEGER, INTEGER], 3, Array), Strict,   No;
+    Overlaps:       Infix("&&"),                    Overloads,                                Strict,       No;
+    Cardinality:    Called(&["cardinality"]),       Arrays(&[Array], 1, INTEGER),             Strict,       No;
+    ArrayLength:    Called(&["array_length"]),      Arrays(&[Array, INTEGER], 2, INTEGER),    StrictOrMore, No;
+    ArrayLower:     Called(&["array_lower"]),       Arrays(&[Array, INTEGER], 2, INTEGER),    StrictOrMore, No;
+    ArrayUpper:     Called(&["array_upper"]),       Arrays(&[Array, INTEGER], 2, INTEGER),    StrictOrMore, No;
+    ArrayDimensions: Called(&["array_ndims"]),      Arrays(&[Array], 1, INTEGER),             StrictOrMore, No;
+    ArrayBounds:    Called(&["array_dims"]),        Arrays(&[Array], 1, TEXT),                StrictOrMore, No;
+    ArrayCat:       Called(&["array_cat"]),         Arrays(&[Array, Array], 2, Array),        OnlyIfAll,    No;
+    ArrayAppend:    Called(&["array_append"]),      Arrays(&[Array, Member], 2, Array),       Never,        No;
+    ArrayPrepend:   Called(&["array_prepend"]),     Arrays(&[Member, Array], 2, Array),       Never,        No;
+    ArrayRemove:    Called(&["array_remove"]),      Arrays(&[Array, Member], 2, Array),       OnlyIfAny,    No;
+    ArrayReplace:   Called(&["array_replace"]),     Arrays(&[Array, Member, Member], 3, Array), OnlyIfAny,  No;
+    ArrayPosition:  Called(&["array_position"]),    Arrays(&[Array, Member, INTEGER], 2, INTEGER), Anytime, If(failure::null_start);
+    ArrayPositions: Called(&["array_positions"]),   Arrays(&[Array, Member], 2, Fixed(INTEGERS)), OnlyIfAny, No;
+    ArrayFill:      Called(&["array_fill"]),        Overloads,                                Never,        May;
+    TrimArray:      Called(&["trim_array"]),        Arrays(&[Array, INTEGER], 2, Array),      Strict,       May;
+    ArrayBucket:    Shown("width_bucket"),          Arrays(&[Member, Array], 2, INTEGER),     Strict,       May;
+    ArrayToString:  Called(&["array_to_string"]),   Arrays(&[Array, TEXT, TEXT], 2, TEXT),    OnlyIfAny,    No;
+    StringToArray:  Called(&["string_to_array"]),   Just(&[Text, Text, Text], 2, TEXTS),      OnlyIfAny,    No;
+    RegexGroups:    Called(&["regexp_match"]),      Just(&[Text, Text, Text], 2, TEXTS),      StrictOrMore, If(failure::regex);
+    RegexSplit:     Called(&["regexp_split_to_array"]), Just(&[Text, Text, Text], 2, TEXTS),  Strict,       If(failure::regex);
+
     Canonical:      Shown("canonical"),             Overloads,                                Strict,       No;
     OnlyRow:        Shown("only_row"),              Overloads,                                OnlyIfAny,    May;
     Root:           Shown("root"),                  Overloads,                                Strict,       No;
@@ -184,6 +257,8 @@ table! {
     NotNull(_) =>   Shown("not_null"),              Overloads,                                Never,        May;
     Presumed(_) =>  Shown("presumed"),              Overloads,                                Never,        May;
     Local(_, of) => Shown(of.name()),               Overloads,                                of.nulls(),   If(failure::local);
+    FromJson(_) =>  Shown("from_json"),             Overloads,                                StrictOrMore, May;
+    Quantified { test, .. } => Shown("ANY"),        Overloads,                                Anytime,      if test.is_comparison() { No } else { May };
     Varchar { cut, .. } => Shown("varchar"),        Just(&[Text], 1, Text),                   Strict,       if *cut { No } else { May };
 }
 

@@ -9,6 +9,7 @@ mod digits;
 mod divide;
 mod duration;
 pub mod lanes;
+mod nested;
 mod number;
 mod runs;
 pub(crate) mod text;
@@ -23,6 +24,7 @@ pub(crate) use self::number::Number;
 pub(crate) use self::runs::{fold_interleaved, fold_runs, sum_groups};
 use self::text::Texts;
 use crate::calendar::{DAY, MINUTE, Unit};
+use crate::nested::code;
 use crate::numeric::Rounding;
 use crate::scalar::like::Pattern;
 use crate::{Builder, Data, Function, Type, Value, Vector, draw};
@@ -64,6 +66,11 @@ fn nulls_of(args: &[Vector]) -> Option<NullBuffer> {
 fn strict(function: &Function, args: &[Vector], ty: Type, nulls: Option<NullBuffer>) -> Option<Vector> {
     use Function::*;
     let len = args[0].len;
+    if args[0].ty.is_nested()
+        && let Some(values) = nested::apply(function, args, ty, nulls.as_ref())
+    {
+        return Some(values);
+    }
     let bits = match (function, args) {
         (Not, [arg]) => !&arg.bits()?,
         (_, [a, b]) if function.is_comparison() => compare(function, a, b)?,
@@ -78,6 +85,10 @@ fn strict(function: &Function, args: &[Vector], ty: Type, nulls: Option<NullBuff
                 (Texts::of(text)?, Pattern::new(constant_text(pattern)?, escape, *function == ILike).ok()?);
             BooleanBuffer::collect_bool(len, |row| pattern.matches(texts.at(row)))
         }
+        (Cast, [arg]) if ty == Type::Text && arg.ty.is_coded() => {
+            return Some(Vector { ty, len, data: Data::Text(text::written(args)?), nulls });
+        }
+        _ if args.iter().any(|arg| arg.ty.is_nested()) => return None,
         (WidthBucket, _) => return bucket::width_bucket(args, nulls),
         (Varchar { chars, .. }, [arg @ Vector { data: Data::Text(texts), .. }]) => {
             return texts.lengths().all(|bytes| bytes <= *chars).then(|| arg.clone());
@@ -125,6 +136,10 @@ fn constant_places(args: &[Vector]) -> Option<i128> {
 
 fn compare(function: &Function, a: &Vector, b: &Vector) -> Option<BooleanBuffer> {
     match a.ty {
+        ty if ty.is_coded() && ty.has_synonyms() => {
+            let (len, a, b) = (a.len, Texts::of(a)?, Texts::of(b)?);
+            Some(BooleanBuffer::collect_bool(len, |row| function.holds(code::compare(a.at(row), b.at(row)))))
+        }
         ty if ty.is_held_as_text() => Some(Texts::of(a)?.compare(function, &Texts::of(b)?, a.len)),
         Type::Bool => {
             let integers =

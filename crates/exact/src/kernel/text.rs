@@ -80,8 +80,13 @@ pub(crate) fn with_nulls(array: &StringViewArray, nulls: Option<NullBuffer>) -> 
         return array.clone();
     }
     assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() == array.len()));
-    // SAFETY: the views are the array's own.
-    unsafe { assemble(array.views().clone(), array.data_buffers().into(), nulls) }
+    // Arrow copies what a NULL's view shows too, so a long text that is masked in many rows would fill any memory.
+    let views = match nulls.as_ref().filter(|_| !array.data_buffers().is_empty()) {
+        Some(nulls) => lanes::blend(nulls.inner(), Lane::Each(array.views()), Lane::Constant(0)),
+        None => array.views().clone(),
+    };
+    // SAFETY: the views are the array's own, or empty.
+    unsafe { assemble(views, array.data_buffers().into(), nulls) }
 }
 
 impl Texts {

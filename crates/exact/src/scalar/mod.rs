@@ -14,7 +14,7 @@ use std::cmp::Ordering;
 use num_traits::Signed;
 
 use crate::numeric::{Rounding, division_by_zero};
-use crate::{Code, Column, Error, Expr, Function, Numeric, Result, Type, Value};
+use crate::{Code, Column, Dates, Error, Expr, Function, Numeric, Result, Type, Value, nested};
 
 impl Expr {
     /// Its value for one row. The slow and plain twin of [`Expr::evaluate`].
@@ -160,6 +160,7 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
         (ConcatWith, [Value::Text(separator), rest @ ..]) => {
             Value::Text(text::join(rest, &types[1..], separator)?.into())
         }
+        _ if let Some(outcome) = nested::apply(function, args, types, ty, Dates::default()) => outcome?,
         _ if ty.is_moment() || types.iter().any(|ty| ty.is_moment() || matches!(ty, Type::Interval | Type::Time)) => {
             temporal::apply(function, args, types, ty)?
         }

@@ -49,7 +49,7 @@ impl Vector {
                     None => each(&|row| Value::Numeric(key::read(keys.value(row)))),
                 }
             }
-            Type::Text | Type::Json | Type::Uuid => {
+            Type::Text | Type::Jsonb | Type::Uuid | Type::Json | Type::Array(_) => {
                 Vector { ty, len, data: Data::Text(array.as_string_view().clone()), nulls }
             }
             Type::Time => Vector::narrow(values::<Time64MicrosecondType>(array).clone(), ty, nulls),
@@ -82,12 +82,12 @@ impl Vector {
             }
             Type::Decimal { .. } | Type::Numeric => Arc::new(self.keys(nulls)),
             Type::Time => Arc::new(Time64MicrosecondArray::new(self.longs(), nulls)),
-            Type::Text | Type::Json | Type::Uuid => Arc::new(match &self.data {
+            Type::Text | Type::Jsonb | Type::Uuid | Type::Json | Type::Array(_) => Arc::new(match &self.data {
                 Data::Text(texts) => text::with_nulls(texts, nulls),
                 Data::Constant(Value::Text(one)) => {
                     text::with_nulls(&text::take(&vec![&**one].into(), &vec![0; len]), nulls)
                 }
-                _ => each().map(|value| value.to_text(self.ty)).collect(),
+                _ => each().map(|value| value.to_text(Type::Text)).collect(),
             }),
             Type::Interval => {
                 let fields = |value| if let Value::Interval(interval) = value { interval } else { Interval::default() };

@@ -9,7 +9,7 @@ use arrow::buffer::NullBuffer;
 use crate::calendar::{Civil, DAY, HOUR, MINUTE, SECOND};
 use crate::numeric::TENS;
 use crate::value::utf8;
-use crate::{Data, Dates, Result, Type, Value, Vector};
+use crate::{Data, Dates, Result, SmallNumeric, Type, Value, Vector};
 
 /// The most digits that always fit 64 bits.
 const NARROW_DIGITS: usize = 18;
@@ -28,6 +28,7 @@ pub struct Builder {
 enum Values {
     Bool(BooleanBufferBuilder),
     Narrow(Vec<i64>),
+    Numerics(Vec<Option<SmallNumeric>>),
     Text(StringViewBuilder),
     Any(Vec<Value>),
 }
@@ -44,6 +45,7 @@ impl Builder {
         let values = match ty {
             Type::Bool => Values::Bool(BooleanBufferBuilder::new(capacity)),
             Type::Text => Values::Text(StringViewBuilder::with_capacity(capacity)),
+            Type::Numeric => Values::Numerics(Vec::with_capacity(capacity)),
             _ if range.is_some() => Values::Narrow(Vec::with_capacity(capacity)),
             _ => Values::Any(Vec::with_capacity(capacity)),
         };
@@ -75,6 +77,7 @@ impl Builder {
             {
                 values.push(digits);
             }
+            (Values::Numerics(values), _) if let Some(number) = read_numeric(field) => values.push(Some(number)),
             (Values::Bool(values), b"t" | b"true" | b"f" | b"false") => values.append(field[0] == b't'),
             (Values::Text(values), _) => values.append_value(utf8(field)?),
             _ => self.push_unusual(field)?,
@@ -92,6 +95,10 @@ impl Builder {
                 let earlier = values.iter().map(|digits| Value::from_digits((*digits).into(), self.ty));
                 self.values = Values::Any(earlier.chain([value]).collect());
             }
+            (Values::Numerics(values), _) => {
+                let earlier = values.iter().map(|number| number.map_or(Value::Null, Value::from));
+                self.values = Values::Any(earlier.chain([value]).collect());
+            }
             (Values::Bool(values), _) => values.append(value == Value::Bool(true)),
             (Values::Any(values), _) => values.push(value),
             (Values::Text(_), _) => unreachable!("no text is unusual"),
@@ -103,6 +110,7 @@ impl Builder {
         match &mut self.values {
             Values::Bool(values) => values.append(false),
             Values::Narrow(values) => values.push(0),
+            Values::Numerics(values) => values.push(None),
             Values::Text(values) => values.append_value(""),
             Values::Any(values) => values.push(Value::Null),
         }
@@ -119,6 +127,7 @@ impl Builder {
         match self.values {
             Values::Bool(mut values) => Vector::booleans(values.finish(), nulls),
             Values::Narrow(values) => Vector::narrow(values.into(), ty, nulls),
+            Values::Numerics(values) => Vector::from_small_numerics(&values),
             Values::Text(mut values) => Vector { ty, len, data: Data::Text(values.finish()), nulls },
             Values::Any(values) => Vector::from_values(&values, ty).masked(nulls.as_ref()),
         }
@@ -138,6 +147,14 @@ fn read_digits(field: &[u8], ty: Type) -> Option<i64> {
             )
         }
     }
+}
+
+/// A number that keeps the places that it is written with.
+#[inline]
+fn read_numeric(field: &[u8]) -> Option<SmallNumeric> {
+    let places = field.iter().rev().position(|byte| *byte == b'.').unwrap_or(0);
+    let scale = u16::try_from(places).ok()?;
+    Some(SmallNumeric { digits: read_digits(field, Type::decimal(None, scale))?.into(), scale })
 }
 
 #[inline]

@@ -32,6 +32,7 @@ impl Vector {
             DataType::Float16 => return Vector::from_foreign_in(&convert(array, &DataType::Float32)?, ty, dates),
             DataType::Float32 if ty.is_numeric() => return as_printed(array.as_primitive::<Float32Type>(), ty),
             DataType::Float64 if ty.is_numeric() => return as_printed(array.as_primitive::<Float64Type>(), ty),
+            own if own.is_nested() => return super::foreign_nested::read(array, ty, dates),
             _ => nearest(array)?,
         };
         if vector.ty != Type::Text && vector.ty.coercion(ty).is_none_or(|coercion| coercion == Coercion::Explicit) {
@@ -44,7 +45,7 @@ impl Vector {
             }
             (DataType::Timestamp(_, Some(_)), _, Type::Text) => dates.convert_all(&vector.cast(Type::Timestamptz)?, ty),
             (DataType::Timestamp(_, None) | DataType::Date32 | DataType::Date64, ..) => dates.convert_all(&vector, ty),
-            (_, Data::Text(texts), Type::Date | Type::Timestamp | Type::Timestamptz) => {
+            (_, Data::Text(texts), _) if ty.innermost().is_moment() => {
                 Builder::in_order(ty, vector.len, dates).read_all(texts, vector.validity())
             }
             _ => vector.cast(ty),
@@ -84,14 +85,14 @@ fn on_clocks_of(zone: &str, instants: Vector) -> Result<Vector> {
 }
 
 /// Arrow's cast, for changes of representation that lose nothing.
-fn convert(array: &dyn Array, to: &DataType) -> Result<ArrayRef> {
+pub(super) fn convert(array: &dyn Array, to: &DataType) -> Result<ArrayRef> {
     let options = arrow::compute::CastOptions { safe: false, ..Default::default() };
     arrow::compute::cast_with_options(array, to, &options)
         .map_err(|error| Error::new(Code::BAD_COPY, error.to_string()))
 }
 
 /// A foreign array's values, in whichever of our types holds them.
-fn nearest(array: &dyn Array) -> Result<Vector> {
+pub(super) fn nearest(array: &dyn Array) -> Result<Vector> {
     use DataType::*;
     let own = |ty: Type| Ok::<_, Error>(Vector::from_arrow(&convert(array, &ty.arrow())?, ty));
     let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();

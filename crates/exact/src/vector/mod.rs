@@ -3,6 +3,7 @@
 mod arrays;
 mod builder;
 mod foreign;
+mod foreign_nested;
 mod key;
 mod rows;
 
@@ -234,7 +235,7 @@ impl Vector {
             _ if let Some(SmallNumeric { digits, scale }) = self.small_numeric(row) => {
                 write_decimal(digits < 0, buffer.format(digits.unsigned_abs()), scale, out)
             }
-            Data::Text(texts) => out.extend_from_slice(texts.value(row).as_bytes()),
+            Data::Text(texts) if !self.ty.is_coded() => out.extend_from_slice(texts.value(row).as_bytes()),
             Data::Constant(value) => return value.write_text(self.ty, out),
             _ => return self.value(row).write_text(self.ty, out),
         }

@@ -5,6 +5,7 @@ use itertools::Itertools;
 use rand::prelude::*;
 
 use crate::generate::{self, FIELDS, PATTERNS, TYPES, UNITS, Written, call_sql};
+use crate::nested;
 use crate::postgresql::{Referee, rounds};
 
 /// Calls of more than two arguments are tried with these alone.
@@ -14,17 +15,22 @@ const CALLS_A_ROUND: usize = 8;
 const WORDS: &[&str] = &["UTC", "Europe/Paris", "(", "(b)", "\\", "i", "g", "YYYY", "2026"];
 
 /// Those that PostgreSQL lacks are held to our own results alone.
-fn is_our_own(function: &Function) -> bool {
+pub fn is_our_own(function: &Function) -> bool {
     use Function::*;
     matches!(function, Draw | Canonical | OnlyRow | Root | Hash | Spelled | Place | Unpadded | Fails)
+        || matches!(function, RowToJson | JsonElements | JsonPairs | JsonKeyAt | JsonValueAt | FromJson(_))
         || matches!(function, NotNull(_) | Presumed(_) | Varchar { .. })
 }
 
-fn functions() -> Vec<Function> {
+pub fn functions() -> Vec<Function> {
     let members = [vec![Value::Int(1)], vec![Value::Int(1), Value::Null]].map(|list| Function::In(list.into()));
     let checks = [Function::NotNull("c".into()), Function::Presumed("".into())];
     let varchars = [false, true].map(|cut| Function::Varchar { chars: 2, cut });
-    Function::PLAIN.iter().cloned().chain(members).chain(checks).chain(varchars).collect()
+    let tests = [(Function::Equal, false), (Function::Less, true), (Function::Like, false)];
+    let quantified = tests.map(|(test, is_for_all)| Function::Quantified { test: test.into(), is_for_all });
+    let conversions = [Type::Int4, Type::Jsonb, Type::Text.declared_array()].map(Function::FromJson);
+    let holding = members.into_iter().chain(checks).chain(varchars).chain(quantified).chain(conversions);
+    Function::PLAIN.iter().cloned().chain(holding).collect()
 }
 
 fn all_types() -> Vec<Type> {
@@ -36,7 +42,7 @@ fn column(place: usize, ty: Type) -> Expr {
 }
 
 /// A cast's last type is its result's.
-fn call(function: &Function, mut args: Vec<Expr>) -> Option<Expr> {
+pub fn call(function: &Function, mut args: Vec<Expr>) -> Option<Expr> {
     match (function, &args[..]) {
         (Function::Cast, [_, to]) => Some(to.ty()).and_then(|to| args.remove(0).cast(to).ok()),
         (Function::In(_), [arg]) | (Function::OnlyRow, [arg, _]) if !arg.ty().is_integer() => None,
@@ -51,14 +57,16 @@ fn call(function: &Function, mut args: Vec<Expr>) -> Option<Expr> {
     }
 }
 
-fn signatures(function: &Function) -> Vec<Vec<Type>> {
-    let of_length = |length| {
-        let types = if length > 2 { COMMON_TYPES.to_vec() } else { all_types() };
-        std::iter::repeat_n(types, length).multi_cartesian_product()
-    };
+pub fn typed_call(function: &Function, types: &[Type]) -> Option<Expr> {
     let argument = |(place, ty): (usize, &Type)| if *ty == Type::Bool { true.into() } else { column(place, *ty) };
-    let columns = |types: &[Type]| types.iter().enumerate().map(argument).collect();
-    (1..=4).flat_map(of_length).filter(|types| call(function, columns(types)).is_some()).collect()
+    call(function, types.iter().enumerate().map(argument).collect())
+}
+
+/// Those of one or two arguments have types among the `few`, and the others among the `many`.
+pub fn signatures(function: &Function, few: &[Type], many: &[Type]) -> Vec<Vec<Type>> {
+    let of_length =
+        |length| std::iter::repeat_n(if length > 2 { many } else { few }.to_vec(), length).multi_cartesian_product();
+    (1..=4).flat_map(of_length).filter(|types| typed_call(function, types).is_some()).collect()
 }
 
 fn edges(ty: Type) -> &'static [&'static str] {
@@ -79,6 +87,7 @@ fn edges(ty: Type) -> &'static [&'static str] {
 fn value(rng: &mut StdRng, ty: Type) -> Value {
     match rng.random_range(0..10) {
         0 => Value::Null,
+        _ if ty.is_nested() => nested::value(rng, ty),
         1..4 if let Some(edge) = edges(ty).choose(rng) => Value::parse(edge, ty).unwrap(),
         1..6 if ty == Type::Text => {
             Value::Text((*[UNITS, FIELDS, PATTERNS, WORDS].choose(rng).unwrap().choose(rng).unwrap()).into())
@@ -137,14 +146,16 @@ fn check(referee: &mut Referee, rng: &mut StdRng, function: &Function, types: &[
 fn every_row_holds() {
     let mut referee = Referee::start();
     for function in functions() {
-        let signatures = signatures(&function);
-        assert!(!signatures.is_empty(), "no call of {function:?} was tried");
+        let families = [signatures(&function, &all_types(), &COMMON_TYPES), nested::signatures(&function)];
+        assert!(families.iter().any(|signatures| !signatures.is_empty()), "no call of {function:?} was tried");
         let known = referee.differences.len();
         for seed in rounds() {
             let rng = &mut StdRng::seed_from_u64(seed);
-            for _ in 0..CALLS_A_ROUND {
-                let types = signatures.choose(rng).unwrap();
-                check(&mut referee, rng, &function, types);
+            for (signatures, calls) in families.iter().zip([CALLS_A_ROUND, 2]).filter(|(all, _)| !all.is_empty()) {
+                for _ in 0..calls {
+                    let types = signatures.choose(rng).unwrap();
+                    check(&mut referee, rng, &function, types);
+                }
             }
         }
         referee.differences.truncate(known + 2);

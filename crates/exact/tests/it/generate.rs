@@ -327,6 +327,11 @@ pub fn call_sql(function: &Function, args: &[Written]) -> String {
             let branches = sql.chunks_exact(2).map(|branch| format!("WHEN {} THEN {}", branch[0], branch[1])).join(" ");
             format!("CASE {branches} ELSE {} END", sql[sql.len() - 1])
         }
+        (Function::MakeArray, _) => format!("ARRAY[{}]", sql.join(", ")),
+        (Function::Element | Function::Slice, _) => format!("({})[{}]", sql[0], sql[1..].join(":")),
+        (Function::Quantified { test, is_for_all }, _) => {
+            format!("({} {} {} ({}))", sql[0], test.name(), if *is_for_all { "ALL" } else { "ANY" }, sql[1])
+        }
         (Function::Extract, _) => format!("pg_catalog.extract({})", sql.join(", ")),
         _ => format!("{}({})", function.name(), sql.join(", ")),
     }

@@ -4,6 +4,7 @@ mod foreign;
 mod functions;
 mod generate;
 mod lanes;
+mod nested;
 mod postgresql;
 mod running;
 mod stopping;

@@ -51,7 +51,7 @@ impl Referee {
         self.client.query_one("SELECT attempt($1)", &[&query]).unwrap().get(0)
     }
 
-    fn compare(&mut self, query: &str, ours: Result<Value>, ty: Type) {
+    pub fn compare(&mut self, query: &str, ours: Result<Value>, ty: Type) {
         let theirs = self.attempt(query);
         let ours = match ours {
             Ok(value) => format!("{}: {}", ty.name(), value.to_text(ty).unwrap_or("NULL".into())),
@@ -251,7 +251,9 @@ fn binary_and_json() {
         .flat_map(|(ty, texts)| texts.split('|').flat_map(|text| Value::parse(text, *ty)).map(|value| (value, *ty)));
     for (value, ty) in random.into_iter().chain(spelled) {
         let sql = format!("({})::{ty}", value.to_sql(ty));
-        referee.compare(&format!("SELECT to_jsonb({sql})"), Ok(Value::Text(value.to_json(ty).into())), Type::Json);
+        let json = value.to_json(ty).unwrap();
+        referee.compare(&format!("SELECT to_json({sql})"), Value::parse(&json, Type::Json), Type::Json);
+        referee.compare(&format!("SELECT to_jsonb({sql})"), Value::parse(&json, Type::Jsonb), Type::Jsonb);
         let send = referee
             .client
             .query_one("SELECT typsend::text FROM pg_type WHERE oid = $1", &[&ty.oid_and_size().0])

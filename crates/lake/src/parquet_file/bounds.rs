@@ -19,6 +19,10 @@ pub(crate) fn value_of(array: &dyn Array, ty: Type) -> Option<Value> {
 /// Bounds from what a writer noted. Writers pass over a float's NaN, which SQL counts as the greatest, and differ on the
 /// order of UUIDs.
 pub(crate) fn noted_bounds(ends: [Option<Value>; 2], nulls: Option<u64>, ty: Type) -> Bounds {
+    // What is noted of a list or a struct is of its parts.
+    if ty.is_nested() {
+        return Bounds::ANY;
+    }
     let is_long = |value: &Value| matches!(value, Value::Text(text) if text.len() > BOUND_BYTES_MAX);
     let is_usable = |value: &Value| !ty.is_float() && ty != Type::Uuid && !is_long(value);
     let [least, greatest] = ends.map(|end| end.filter(is_usable).unwrap_or(Value::Null));

@@ -17,6 +17,7 @@ use parquet::schema::types::Type as Stored;
 use uuid::Uuid;
 
 use super::pandas::{Period, RangeIndex};
+use crate::nested::{parts_of, type_of_list, with_parts};
 
 /// 15 October 1582, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;
@@ -45,10 +46,21 @@ pub(super) struct Convention {
     julian_in: Option<String>,
     /// An error, if its numbers stand for something that we cannot show.
     period: Result<Option<Period>>,
+    /// Those of a list's, a struct's or a map's parts.
+    parts: Vec<Convention>,
 }
 
 pub(super) fn is_int96(stored: &Stored) -> bool {
     stored.is_primitive() && stored.get_physical_type() == PhysicalType::INT96
+}
+
+/// The columns in which a field's values are stored, in the order of its parts.
+pub(super) fn leaves(stored: &Stored) -> Vec<&Stored> {
+    if stored.is_primitive() {
+        vec![stored]
+    } else {
+        stored.get_fields().iter().flat_map(|part| leaves(part)).collect()
+    }
 }
 
 fn is_uuid(stored: &Stored) -> bool {
@@ -56,7 +68,7 @@ fn is_uuid(stored: &Stored) -> bool {
 }
 
 /// The type that holds a column's values, unless all are NULL.
-pub(super) fn type_of(read: &Field, stored: &Stored, convention: &Convention) -> Result<Option<Type>> {
+pub(super) fn type_of(read: &Field, convention: &Convention) -> Result<Option<Type>> {
     use DataType::*;
     if let Some(period) = convention.period.clone()? {
         return Ok(Some(if matches!(period, Period::Day) { Type::Date } else { Type::Text }));
@@ -73,7 +85,14 @@ pub(super) fn type_of(read: &Field, stored: &Stored, convention: &Convention) ->
         }
         UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => Type::Numeric,
         Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView => Type::Text,
-        FixedSizeBinary(_) if is_uuid(stored) => Type::Uuid,
+        FixedSizeBinary(_) if convention.is_uuid => Type::Uuid,
+        ref own if !parts_of(own).is_empty() => {
+            let types = parts_of(own).iter().zip(&convention.parts).map(|(part, convention)| type_of(part, convention));
+            match types.collect::<Result<Vec<_>>>().map_err(|_| unsupported(read.name(), own))?[..] {
+                [member] if !matches!(own, Struct(_) | Map(..)) => type_of_list(member.unwrap_or(Type::Text)),
+                _ => Type::Jsonb,
+            }
+        }
         Date32 | Date64 => Type::Date,
         Time32(_) | Time64(_) => Type::Time,
         Timestamp(_, None) if convention.zone.is_none() => Type::Timestamp,
@@ -122,6 +141,23 @@ impl<'a> Footer<'a> {
     /// For a column that the library reads in this type.
     pub fn convention(&self, stored: &Stored, read: &DataType) -> Convention {
         let original = self.original.as_ref().and_then(|schema| schema.field_with_name(stored.name()).ok());
+        self.of_part(stored, read, original, &mut leaves(stored).into_iter())
+    }
+
+    /// For a part of that column, whose values are in the next of its `leaves`.
+    fn of_part<'s>(
+        &self,
+        whole: &'s Stored,
+        read: &DataType,
+        original: Option<&Field>,
+        leaves: &mut impl Iterator<Item = &'s Stored>,
+    ) -> Convention {
+        let originals = original.map_or(&[][..], |field| parts_of(field.data_type()));
+        let of_part = |(place, part): (usize, &Arc<Field>)| {
+            self.of_part(whole, part.data_type(), originals.get(place).map(|field| &**field), leaves)
+        };
+        let parts = parts_of(read).iter().enumerate().map(of_part).collect_vec();
+        let stored = if parts.is_empty() { leaves.next().unwrap_or(whole) } else { whole };
         let zone = match original.map(|field| field.data_type()) {
             Some(DataType::Dictionary(_, values)) if let DataType::Timestamp(_, zone) = &**values => zone.clone(),
             Some(DataType::Timestamp(_, zone)) => zone.clone(),
@@ -132,7 +168,8 @@ impl<'a> Footer<'a> {
             is_uuid: is_uuid(stored),
             is_in_utc: is_int96(stored),
             zone,
-            period: self.period(stored.name(), original, read),
+            period: self.period(whole.name(), original, read),
+            parts,
             julian_in: self.is_julian(stored, read).then(|| writers_zone.unwrap_or(&"UTC").to_string()),
         }
     }
@@ -163,6 +200,7 @@ impl Convention {
     /// Has its stored numbers be its values.
     pub fn make_literal(&mut self) {
         self.period = Ok(None);
+        self.parts.iter_mut().for_each(Convention::make_literal);
     }
 
     /// Whether its stored numbers are its values.
@@ -173,6 +211,8 @@ impl Convention {
     pub fn apply(&self, array: &ArrayRef) -> Result<ArrayRef> {
         if let Some(period) = self.period.clone()? {
             return period.shown(array);
+        } else if !self.parts.is_empty() {
+            return with_parts(array, &mut |place, part| self.parts[place].apply(part));
         }
         let array: ArrayRef = match (array.data_type(), &self.julian_in) {
             (DataType::FixedSizeBinary(16), _) if self.is_uuid => uuids_as_text(array),

@@ -70,7 +70,7 @@ impl ParquetFile {
                 let id = stored.get_basic_info().has_id().then(|| stored.get_basic_info().id());
                 let (name, read_as) = (read.name().clone(), read.data_type().clone());
                 let convention = notes.convention(stored, read.data_type());
-                (StoredField { name, ty: type_of(read, stored, &convention), id, read_as, is_stored: true }, convention)
+                (StoredField { name, ty: type_of(read, &convention), id, read_as, is_stored: true }, convention)
             });
             let (mut fields, conventions): (Vec<_>, _) = described.unzip();
             let index = notes.range_index(footer.metadata().file_metadata().num_rows() as u64);
@@ -91,10 +91,11 @@ impl ParquetFile {
 
     /// Takes its integers for just that, as a table's format does that gives them their types.
     pub(crate) fn ignore_extensions(&mut self) {
-        let both = self.footer.schema().fields().iter().zip(self.footer.parquet_schema().root_schema().get_fields());
-        for ((field, convention), (read, stored)) in self.fields.iter_mut().zip(&mut self.conventions).zip(both) {
+        for ((field, convention), read) in
+            self.fields.iter_mut().zip(&mut self.conventions).zip(self.footer.schema().fields())
+        {
             convention.make_literal();
-            field.ty = type_of(read, stored, convention);
+            field.ty = type_of(read, convention);
         }
     }
 

@@ -15,9 +15,10 @@ use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::schema::types::TypePtr;
 
-use super::conventions::is_int96;
+use super::conventions::{is_int96, leaves};
 use super::{MAX_ROW_GROUP_BYTES, pages};
 use crate::files::Content;
+use crate::nested::{parts_of, with_types};
 
 /// So much of a file's end is read at first. It mostly holds the footer, which saves a request.
 const FOOTER_GUESS_BYTES: usize = 16 << 10;
@@ -76,15 +77,23 @@ fn with_true_total(metadata: ParquetMetaData) -> ParquetMetaData {
 
 /// The type in which a column is read.
 fn as_read(noted: &Field, stored: &TypePtr) -> Field {
-    noted.clone().with_data_type(match noted.data_type() {
+    noted.clone().with_data_type(type_as_read(noted.data_type(), &mut leaves(stored).into_iter()))
+}
+
+fn type_as_read<'a>(noted: &DataType, leaves: &mut impl Iterator<Item = &'a parquet::schema::types::Type>) -> DataType {
+    if noted.is_nested() {
+        let parts = Vec::from_iter(parts_of(noted).iter().map(|part| type_as_read(part.data_type(), leaves)));
+        return with_types(noted, parts.into_iter());
+    }
+    match noted {
         // Spark's timestamps, in microseconds. In nanoseconds, those after 2262 would wrap around.
-        _ if is_int96(stored) => Type::Timestamp.arrow(),
+        _ if leaves.next().is_some_and(is_int96) => Type::Timestamp.arrow(),
         // The reader cannot make a dictionary of every type, nor of more values than the noted keys can count.
         DataType::Dictionary(_, values) if values.is_string() => DataType::Utf8View,
         DataType::Dictionary(_, values) => values.as_ref().clone(),
         DataType::Utf8 | DataType::LargeUtf8 => DataType::Utf8View,
         other => other.clone(),
-    })
+    }
 }
 
 impl AsyncFileReader for Ranges {

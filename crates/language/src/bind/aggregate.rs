@@ -1,21 +1,19 @@
 //! Calls of aggregates, and of `grouping`.
 
-use exact::{Code, Error, Expr, Fold, Function, OrderedSet, Result, Type, WindowCall, WindowFunction};
-use itertools::Itertools;
-use sqlparser::ast::{
-    self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
-};
+use exact::{Code, Error, Expr, Fold, Function, OrderedSet, Result, Type, Value, WindowCall, WindowFunction};
+use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
 
 use super::Binder;
 use super::call::{argument_list, arguments, plain_arguments};
+use super::gather::{gathers, with_piece};
+use super::nested::{array_of, check_comparable};
 use super::scope::{Clause, GROUPING_ARGUMENT};
 use crate::build::aggregate::AggregateFunction;
 use crate::build::expr::is_null;
 use crate::build::window::OrderItem;
 
 /// PostgreSQL's aggregates that we lack.
-const OTHERS: &str =
-    "array_agg bit_and bit_or bit_xor corr covar_pop covar_samp json_agg jsonb_agg regr_intercept regr_slope";
+const OTHERS: &str = "bit_and bit_or bit_xor corr covar_pop covar_samp regr_intercept regr_slope";
 
 /// The most arguments of `grouping`, whose result has a bit for each.
 const MAX_GROUPING_ARGUMENTS: usize = 31;
@@ -29,7 +27,7 @@ pub(super) fn ordered_set_named(name: &str, call: &ast::Function) -> Option<Orde
         "percentile_disc" => OrderedSet::PercentileDisc,
         "percentile_cont" => OrderedSet::PercentileCont,
         "mode" => OrderedSet::Mode,
-        "string_agg" => OrderedSet::StringAgg { distinct: is_distinct(call) },
+        _ if gathers(name) => OrderedSet::StringAgg { distinct: is_distinct(call) },
         _ => return None,
     })
 }
@@ -68,14 +66,34 @@ impl Binder<'_> {
             value.map(Some)
         } else if let Some(function) = ordered_set_named(name, call) {
             let (order, bound) = match function {
-                OrderedSet::StringAgg { .. } => self.inside_aggregate(|binder| binder.string_agg(function, call))?,
+                OrderedSet::StringAgg { .. } => self.inside_aggregate(|binder| binder.gathering(name, call))?,
                 _ => self.within_group(function, name, call)?,
             };
-            let (stand_in, result) = self.scopes.current().aggregates.ordered_set(&mut self.builder, order, bound);
-            if let Some(peers) = self.switches.peers() {
-                peers.note_ordered_set(call, function == OrderedSet::StringAgg { distinct: false }, stand_in);
-            }
-            Ok(Some(result.into()))
+            let is_open = function == OrderedSet::StringAgg { distinct: false };
+            let fractions = bound.arguments.get(1).filter(|it| !gathers(name) && it.ty().member().is_some()).cloned();
+            let (written, array) = (with_piece(name, call), array_of(bound.ty));
+            let add = |binder: &mut Self, fraction: Option<Expr>| {
+                let mut bound = bound.clone();
+                fraction.into_iter().for_each(|fraction| bound.arguments[1] = fraction);
+                let aggregates = &mut binder.scopes.current().aggregates;
+                let (stand_in, result) = aggregates.ordered_set(&mut binder.builder, order.clone(), bound);
+                binder
+                    .switches
+                    .peers()
+                    .into_iter()
+                    .for_each(|peers| peers.note_ordered_set(&written, is_open, stand_in));
+                Expr::from(result)
+            };
+            let Some(fractions) = fractions else { return Ok(Some(add(self, None))) };
+            // An array of percentiles is NULL where any one of them would be for want of rows.
+            let Some(fractions) = self.listed_members(fractions)? else { return Ok(Some(Expr::null(array?))) };
+            let has_none = is_null(add(self, Some(Expr::integer(0))));
+            let percentiles = Vec::from_iter(fractions.into_iter().map(|fraction| add(self, Some(fraction))));
+            let all = match percentiles.is_empty() {
+                true => Expr::quoted("{}", array.clone()?)?,
+                false => Expr::call(Function::MakeArray, percentiles)?,
+            };
+            Expr::call(Function::Case, vec![has_none, Expr::null(array?), all]).map(Some)
         } else if name == "grouping" {
             let keys = plain_arguments(name, call)?;
             if !(1..=MAX_GROUPING_ARGUMENTS).contains(&keys.len()) {
@@ -88,10 +106,24 @@ impl Binder<'_> {
         } else if OTHERS.split(' ').any(|other| other == name) {
             Err(Error::unsupported(format_args!("aggregate {name}")).with_hint(
                 "The aggregates are count, sum, avg, min, max, variance, stddev, bool_and, bool_or, percentile_disc, \
-                 percentile_cont, mode and string_agg.",
+                 percentile_cont, mode, string_agg, array_agg, json_agg, jsonb_agg, json_object_agg and jsonb_object_agg.",
             ))
         } else {
             Ok(None)
+        }
+    }
+
+    /// The members of an array of fractions, unless it is NULL.
+    fn listed_members(&self, array: Expr) -> Result<Option<Vec<Expr>>> {
+        let member = array.ty().innermost();
+        match self.typing.simplified(array)? {
+            Expr::Literal(Value::Null, _) => Ok(None),
+            Expr::Literal(array, _) => {
+                Ok(Some(array.members(member).into_iter().map(|it| Expr::Literal(it, member)).collect()))
+            }
+            Expr::Call { function: Function::MakeArray, args, .. } => Ok(Some(args)),
+            _ if self.typing.describing => Ok(None),
+            _ => Err(Error::unsupported("an array of fractions whose length is not constant")),
         }
     }
 
@@ -156,6 +188,9 @@ impl Binder<'_> {
         if !function.takes(value.ty()) {
             return Err(no_such_function(name, value.ty().name()));
         }
+        if is_distinct(call) {
+            check_comparable(value.ty())?;
+        }
         let value = self.unless_failing(value);
         let value = if call.filter.is_some() { self.typing.simplified(value)? } else { value };
         Ok(only_where(self.aggregate_filter(call)?.as_ref(), value))
@@ -189,7 +224,7 @@ impl Binder<'_> {
     }
 
     /// As [`Binder::unless_failing`], for an aggregate that needs an order. Its argument stays as it was written, since stored plans have it so.
-    fn ordered_argument(&mut self, call: &ast::Function, value: Expr) -> Result<Expr> {
+    pub(super) fn ordered_argument(&mut self, call: &ast::Function, value: Expr) -> Result<Expr> {
         let value = self.unless_failing(value);
         if call.filter.is_some() {
             self.typing.simplified(value.clone())?;
@@ -197,7 +232,7 @@ impl Binder<'_> {
         Ok(value)
     }
 
-    fn aggregate_filter(&mut self, call: &ast::Function) -> Result<Option<Expr>> {
+    pub(super) fn aggregate_filter(&mut self, call: &ast::Function) -> Result<Option<Expr>> {
         call.filter.as_ref().map(|filter| self.predicate(filter, "FILTER")).transpose()
     }
 
@@ -239,54 +274,15 @@ impl Binder<'_> {
             (OrderedSet::PercentileCont, ty) if ty != Type::Interval => return Err(no_such_function(name, ty.name())),
             (_, ty) => ty,
         };
-        if !arguments[1..].iter().all(is_real) {
+        if !arguments[1..].iter().map(|it| it.ty().innermost()).all(|ty| ty.is_number() || ty.is_float()) {
             return Err(no_such_function(name, arguments[1].ty().name()));
         }
         Ok((vec![order], WindowCall::new(WindowFunction::OrderedSet(function), arguments, ty)))
     }
-
-    /// `string_agg(value, separator ORDER BY …)`.
-    pub(super) fn string_agg(
-        &mut self,
-        function: OrderedSet,
-        call: &ast::Function,
-    ) -> Result<(Vec<OrderItem>, WindowCall)> {
-        let (written, clauses) = argument_list("string_agg", call)?;
-        let mut arguments = written.into_iter().map(|argument| self.expr(argument)).collect::<Result<Vec<_>>>()?;
-        if !arguments.iter().map(Expr::ty).eq([Type::Text; 2]) || !call.within_group.is_empty() {
-            return Err(no_such_function(
-                "string_agg",
-                &arguments.iter().map(|argument| argument.ty().name()).join(", "),
-            ));
-        }
-        if self.is_rehearsal {
-            // PostgreSQL binds the filter before the order.
-            self.aggregate_filter(call)?;
-        }
-        let mut order = match clauses {
-            [] => Vec::new(),
-            [FunctionArgumentClause::OrderBy(items)] => {
-                items.iter().map(|item| self.order_item(item)).collect::<Result<_>>()?
-            }
-            _ => return Err(Error::unsupported("this way of calling string_agg")),
-        };
-        if is_distinct(call) {
-            if !order.iter().all(|item| arguments.contains(&item.value)) {
-                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
-                return Err(Error::new(Code::new(b"42P10"), message));
-            }
-            order.extend(arguments.iter().cloned().map(OrderItem::ascending));
-        }
-        let filter = self.aggregate_filter(call)?;
-        for value in arguments.iter_mut().chain(order.iter_mut().map(|item| &mut item.value)) {
-            *value = only_where(filter.as_ref(), self.ordered_argument(call, value.clone())?);
-        }
-        Ok((order, WindowCall::new(WindowFunction::OrderedSet(function), arguments, Type::Text)))
-    }
 }
 
 /// The value, but NULL for a row that does not pass the filter.
-fn only_where(filter: Option<&Expr>, value: Expr) -> Expr {
+pub(super) fn only_where(filter: Option<&Expr>, value: Expr) -> Expr {
     let ty = value.ty();
     match filter {
         Some(filter) => Expr::Call { function: Function::Case, args: vec![filter.clone(), value, Expr::null(ty)], ty },

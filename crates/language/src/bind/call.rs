@@ -10,6 +10,7 @@ use sqlparser::ast::{
 use super::Binder;
 use super::aggregate::no_such_function;
 use super::series::GENERATE_SERIES;
+use super::sets::returns_parts;
 use super::typing::Operand;
 use super::window::window_function_named;
 use crate::Name;
@@ -36,6 +37,12 @@ impl Binder<'_> {
             });
         } else if name == GENERATE_SERIES {
             return self.series_in_select_list(call);
+        } else if returns_parts(name) {
+            return self.parts_in_select_list(name, call);
+        } else if let ("array", FunctionArguments::Subquery(query)) = (name, &call.args) {
+            return self.array_of_rows(query);
+        } else if let Some(value) = self.json_function(name, call)? {
+            return Ok(value);
         } else if name == "substr" {
             let operands = plain_arguments(name, call)?.into_iter().map(|argument| self.operand(argument));
             let operands = operands.collect::<Result<_>>()?;
@@ -97,7 +104,8 @@ impl Binder<'_> {
             }
             Ast::AtTimeZone { timestamp, time_zone } => self.at_time_zone(timestamp, time_zone),
             Ast::SimilarTo { .. } => Err(Error::unsupported("SIMILAR TO").with_hint("Use LIKE or ~.")),
-            Ast::Array(_) => Err(Error::unsupported("an array outside ANY and ALL")),
+            Ast::Array(array) => self.array_constructor(&array.elem, None),
+            Ast::CompoundFieldAccess { root, access_chain } => self.subscripted(root, access_chain),
             Ast::Tuple(_) => Err(Error::unsupported("a row value outside a comparison")),
             Ast::Overlay { .. } => Err(Error::unsupported("function overlay")),
             _ => Err(Error::unsupported("this kind of expression")),
@@ -243,6 +251,8 @@ pub(super) fn type_of_cast_named(name: &str) -> Option<Type> {
         "int4" => Some(Type::Int4),
         "int8" => Some(Type::Int8),
         "float8" => Some(Type::Float8),
+        "json" => Some(Type::Json),
+        "jsonb" => Some(Type::Jsonb),
         _ => None,
     }
 }

@@ -30,7 +30,7 @@ pub struct Declared {
 
 impl Declared {
     fn if_limited((ty, max_chars): (Type, Option<u32>)) -> Option<Declared> {
-        (matches!(ty, Type::Decimal { .. }) || max_chars.is_some()).then_some(Declared { ty, max_chars })
+        (ty != ty.undeclared() || max_chars.is_some()).then_some(Declared { ty, max_chars })
     }
 
     /// That of a stored table's column.

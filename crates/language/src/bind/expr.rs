@@ -3,13 +3,14 @@
 use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
-use super::Binder;
+use super::call::plain_arguments;
 use super::misreading::Misreading;
 use super::naming::{operands_of, position, unparenthesized};
 use super::qualify::WrittenCosts;
 use super::scope::Clause;
 use super::types::declared;
 use super::typing::{Operand, Untyped};
+use super::{Binder, nested};
 use crate::build::expr::{boolean_call, is_null, not};
 use crate::limits::{MAX_EXPRESSION_DEPTH, too_complex};
 
@@ -145,21 +146,35 @@ impl Binder<'_> {
             Ast::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true),
             Ast::Exists { subquery, negated } => Ok(not_if(*negated, self.exists(subquery)?)),
             Ast::Subquery(subquery) => self.scalar(subquery),
-            Ast::Like { negated, any: false, expr, pattern, escape_char } => {
-                Ok(not_if(*negated, self.like(Function::Like, expr, pattern, escape_char.as_ref())?))
-            }
-            Ast::ILike { negated, any: false, expr, pattern, escape_char } => {
-                Ok(not_if(*negated, self.like(Function::ILike, expr, pattern, escape_char.as_ref())?))
+            Ast::Like { negated, any, expr: text, pattern, escape_char }
+            | Ast::ILike { negated, any, expr: text, pattern, escape_char } => {
+                let function = if matches!(expr, Ast::Like { .. }) { Function::Like } else { Function::ILike };
+                match (quantifier(*any, pattern), escape_char) {
+                    (Some((patterns, all)), None) => self.like_many(function, *negated, text, patterns, all),
+                    (Some(_), Some(_)) => Err(Error::new(Code::SYNTAX, "syntax error at or near \"ESCAPE\"")),
+                    (None, _) => Ok(not_if(*negated, self.like(function, text, pattern, escape_char.as_ref())?)),
+                }
             }
             Ast::Case { operand, conditions, else_result, .. } => {
                 let case = self.case(operand.as_deref(), conditions, else_result.as_deref());
                 case.inspect(|case| self.folded_cases.iter_mut().for_each(|folded| folded.note(expr, case)))
             }
             Ast::Cast {
-                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None, ..
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                expr,
+                data_type,
+                array,
+                format: None,
             } => {
+                let to =
+                    || declared(data_type).map(|(ty, chars)| (if *array { ty.declared_array() } else { ty }, chars));
+                if let Ast::Array(members) = unparenthesized(expr)
+                    && to()?.0.member().is_some()
+                {
+                    return self.array_constructor(&members.elem, Some(to()?));
+                }
                 let operand = self.operand(expr)?;
-                self.written_cast(operand, declared(data_type)?)
+                self.written_cast(operand, to()?)
             }
             Ast::TypedString(typed) => {
                 let operand = self.literal(&typed.value)?;
@@ -238,7 +253,7 @@ impl Binder<'_> {
                 let matches = self.typing.apply(Function::RegexLike, operands)?;
                 return Ok(not_if(*op == BinaryOperator::PGRegexNotIMatch, matches));
             }
-            other => return Err(Error::unsupported(format_args!("operator {other}"))),
+            other => nested::operator(other).ok_or_else(|| Error::unsupported(format_args!("operator {other}")))?,
         };
         let negated = matches!(op, BinaryOperator::PGNotLikeMatch | BinaryOperator::PGNotILikeMatch);
         Ok(not_if(negated, self.call(function, [left, right])?))
@@ -316,11 +331,6 @@ impl Binder<'_> {
         pattern: &ast::Expr,
         escape: Option<&ast::ValueWithSpan>,
     ) -> Result<Expr> {
-        if let ast::Expr::Function(call) = pattern
-            && matches!(call.name.to_string().as_str(), "any" | "all")
-        {
-            return Err(Error::unsupported("LIKE with ANY or ALL").with_hint("Write a LIKE for each pattern."));
-        }
         let mut operands = vec![self.padded(text)?, self.operand(pattern)?];
         operands.extend(escape.map(|escape| self.literal(escape)).transpose()?);
         self.typing.apply(function, operands)
@@ -357,6 +367,15 @@ impl Binder<'_> {
             costs.note_case(&case, &subject);
         }
         Ok(case)
+    }
+}
+
+/// The array after a `LIKE` that has `ANY` or `ALL`, and whether it has `ALL`.
+fn quantifier(has_any: bool, pattern: &ast::Expr) -> Option<(&ast::Expr, bool)> {
+    let ast::Expr::Function(call) = pattern else { return has_any.then_some((pattern, false)) };
+    match (&*call.name.to_string(), &plain_arguments("LIKE", call).ok()?[..]) {
+        (name @ ("any" | "some" | "all"), [array]) => Some((array, name == "all")),
+        _ => None,
     }
 }
 

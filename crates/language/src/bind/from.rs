@@ -10,11 +10,13 @@ use super::character::{TextType, unpadded};
 use super::declared::Declarations;
 use super::marks::MarkedJoin;
 use super::naming::{operands_of, source_position};
+use super::nested::Padding;
 use super::order::Consumer;
 use super::query::rename;
 use super::relax::{Conjunct, InnerJoin, KeyEqualities, key_equalities, movable};
 use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find};
 use super::series::GENERATE_SERIES;
+use super::sets::returns_parts;
 use super::typing::common_type;
 use crate::build::decorrelate::{Decorrelator, depends};
 use crate::limits::{MAX_RELATIONS, too_complex};
@@ -128,6 +130,7 @@ impl Binder<'_> {
 
     fn source(&mut self, source: &TableFactor, moved: MovedConjuncts) -> Result<(Plan, Scope)> {
         self.count_relation()?;
+        let mut is_scalar = false;
         let (plan, name, mut columns, alias) = match source {
             TableFactor::Table { name: written, alias, args: None, sample: None, .. } => {
                 let name = Name::of_relation(written);
@@ -176,10 +179,12 @@ impl Binder<'_> {
             | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
                 let mut name = Name::of_relation(name);
                 name.text = name.text.trim_start_matches("pg_catalog.").to_owned();
-                if name.text != GENERATE_SERIES {
-                    return Err(Error::unsupported(format_args!("function {} in FROM", name.text)).at(name.position));
-                }
-                let (plan, columns) = self.series_in_from(args, *with_ordinality, alias.as_ref())?;
+                let (plan, columns) = match &*name.text {
+                    GENERATE_SERIES => self.series_in_from(args, *with_ordinality, alias.as_ref())?,
+                    own if returns_parts(own) => self.parts_in_from(own, args, *with_ordinality, alias.as_ref())?,
+                    other => return Err(Error::unsupported(format_args!("function {other} in FROM")).at(name.position)),
+                };
+                is_scalar = columns.len() == 1;
                 (plan, Some(name), columns, alias)
             }
             _ => return Err(Error::unsupported("this kind of item in FROM")),
@@ -187,7 +192,9 @@ impl Binder<'_> {
         if let Some(alias) = alias {
             rename(columns.iter_mut().map(|(name, _)| name), alias)?;
         }
-        Ok((plan, Scope::of(alias.as_ref().map(|alias| Name::of(&alias.name)).or(name), columns)))
+        let mut scope = Scope::of(alias.as_ref().map(|alias| Name::of(&alias.name)).or(name), columns);
+        scope.relations.iter_mut().for_each(|relation| relation.is_scalar = is_scalar);
+        Ok((plan, scope))
     }
 
     /// The rows of the query that a `WITH` gives this name, if there is one. It has no schema.
@@ -292,6 +299,11 @@ impl Binder<'_> {
         if let Some(folded) = &mut self.folded_cases {
             [&right].into_iter().chain((kept == Preserved::Both).then_some(&left)).for_each(|side| folded.pad(side));
         }
+        self.paddings.extend(match kept {
+            Preserved::Neither => vec![],
+            Preserved::Both => vec![Padding::of(&left, &[]), Padding::of(&right, &[])],
+            _ => vec![Padding::of(&right, &on)],
+        });
         self.subqueries.attach_to_sides(&mut self.builder, &mut left, &mut right, &mut on)?;
         match kept {
             Preserved::Both if depends(&right, &left.columns()) => {

@@ -1,15 +1,35 @@
 //! Comparisons of rows, and of a value with a list: `IN`, `ANY` and `ALL`.
 
 use exact::{Code, Column, Dates, Error, Expr, Function, Result, Type, Value};
+use itertools::Itertools;
 use sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, DataType};
 
+use super::Binder;
 use super::character::TextType;
 use super::expr::{comparison, not_if};
 use super::naming::unparenthesized;
+use super::nested::{array_of, check_comparable};
 use super::types::declared;
 use super::typing::{Operand, Untyped, common_type};
-use super::{Argument, Binder};
 use crate::build::expr::{boolean_call, not};
+
+/// What a value is compared with by `ANY`.
+enum Listed {
+    Members(Vec<Operand>),
+    Null,
+    /// An array whose members are known only row by row.
+    Computed(Expr),
+}
+
+/// Whether it is `ARRAY[…]` with some member, or a quoted literal, under any casts to arrays.
+fn is_written_out(array: &ast::Expr) -> bool {
+    match unparenthesized(array) {
+        ast::Expr::Array(array) => !array.elem.is_empty(),
+        ast::Expr::Value(literal) => literal.value.clone().into_string().is_some(),
+        ast::Expr::Cast { expr, data_type: DataType::Array(_), .. } => is_written_out(expr),
+        _ => false,
+    }
+}
 
 impl Binder<'_> {
     /// The members of `(a, b)`. Anything else is a row of one.
@@ -143,14 +163,33 @@ impl Binder<'_> {
         set: &ast::Expr,
         all: bool,
     ) -> Result<Expr> {
+        use BinaryOperator::{PGILikeMatch, PGLikeMatch, PGNotILikeMatch, PGNotLikeMatch};
+        if let PGLikeMatch | PGNotLikeMatch | PGILikeMatch | PGNotILikeMatch = op {
+            let test = if matches!(op, PGLikeMatch | PGNotLikeMatch) { Function::Like } else { Function::ILike };
+            return self.like_many(test, matches!(op, PGNotLikeMatch | PGNotILikeMatch), value, set, all);
+        }
         let comparison = comparison(op).ok_or_else(|| Error::unsupported(format_args!("{op} with ANY or ALL")))?;
         let comparison = if all { opposite(comparison) } else { comparison };
         let any = match unparenthesized(set) {
             ast::Expr::Subquery(query) => self.any_row(value, comparison, query, if all { "ALL" } else { "ANY" })?,
+            // The same test, as a join and without a limit on the array's size.
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. })
+                if name.to_string() == "array" =>
+            {
+                self.any_row(value, comparison, query, if all { "ALL" } else { "ANY" })?
+            }
             array => {
                 let written = value;
                 let mut value = self.operand(written)?;
-                let mut members = self.array(array, value.ty().unwrap_or(Type::Text))?;
+                let mut members = match self.array(array, value.ty().unwrap_or(Type::Text))? {
+                    Listed::Members(members) => Some(members),
+                    Listed::Null => None,
+                    Listed::Computed(array) => {
+                        let value = self.typing.typed(value, array.ty().innermost().undeclared())?;
+                        let any = Function::Quantified { test: Box::new(comparison), is_for_all: false };
+                        return Ok(not_if(all, self.typing.dates.call(any, vec![value, array])?));
+                    }
+                };
                 let of_value = self.text_type(written);
                 let has_character = matches!(array, ast::Expr::Array(array)
                     if array.elem.iter().any(|member| self.text_type(member).may_be_character()));
@@ -179,48 +218,69 @@ impl Binder<'_> {
         Ok(not_if(all, any))
     }
 
-    /// The members of `ARRAY[…]` or `'{…}'`, perhaps under a cast. None for a NULL array. `wanted` is the type that a
-    /// client is told to give them.
-    fn array(&mut self, array: &ast::Expr, wanted: Type) -> Result<Option<Vec<Operand>>> {
-        match unparenthesized(array) {
-            ast::Expr::Array(array) => array.elem.iter().map(|member| self.operand(member).map(Some)).collect(),
+    /// `text [NOT] LIKE ANY (patterns)`, or `ALL`.
+    pub(super) fn like_many(
+        &mut self,
+        test: Function,
+        negated: bool,
+        text: &ast::Expr,
+        patterns: &ast::Expr,
+        all: bool,
+    ) -> Result<Expr> {
+        if matches!(unparenthesized(patterns), ast::Expr::Subquery(_)) {
+            return Err(Error::unsupported("LIKE with ANY or ALL of a subquery").with_hint("Write ARRAY(SELECT …)."));
+        }
+        let (text, patterns) = (self.padded(text)?, self.operand(patterns)?);
+        let args = vec![self.typing.typed(text, Type::Text)?, self.typing.typed(patterns, array_of(Type::Text)?)?];
+        Ok(not_if(
+            negated,
+            Expr::call(Function::Quantified { test: Box::new(test), is_for_all: all != negated }, args)?,
+        ))
+    }
+
+    /// What stands after `ANY`. `wanted` is the type that a client is told to give its members.
+    fn array(&mut self, array: &ast::Expr, wanted: Type) -> Result<Listed> {
+        let members = match unparenthesized(array) {
+            ast::Expr::Array(array) if !array.elem.is_empty() => {
+                let members = array.elem.iter().map(|member| self.operand(member)).collect::<Result<Vec<_>>>()?;
+                members.iter().filter_map(Operand::ty).try_for_each(|ty| array_of(ty).map(drop))?;
+                members
+            }
             ast::Expr::Cast {
                 expr, data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(member, _)), ..
-            } if !matches!(unparenthesized(expr), ast::Expr::Cast { data_type, .. } if !matches!(data_type, DataType::Array(_))) =>
-            {
+            } if is_written_out(expr) => {
                 let ty = declared(member)?;
-                let Some(members) = self.array(expr, ty.0)? else { return Ok(None) };
-                members
-                    .into_iter()
-                    .map(|member| self.typing.cast(member, ty).map(|member| Some(member.into())))
-                    .collect()
+                let Listed::Members(members) = self.array(expr, ty.0)? else { return Ok(Listed::Null) };
+                members.into_iter().map(|member| self.typing.cast(member, ty).map(Operand::Typed)).try_collect()?
             }
             other => match self.operand(other)? {
-                Operand::Untyped(Untyped { text, position, argument, dates }) => {
-                    // The client has given the members their type, or else the array's first use does.
-                    let ty = argument.and_then(|at| match self.typing.arguments[at] {
-                        Argument::Array(_, ty) => Some(ty),
-                        _ => {
-                            let first = *self.typing.settled_arrays.entry(at).or_insert(wanted);
-                            // Two uses that are written alike must be bound alike, as a key and its output column are.
-                            Some(first).filter(|first| first.oid_and_size() != wanted.oid_and_size())
-                        }
-                    });
-                    let Some(text) = text else {
-                        argument.into_iter().for_each(|at| self.typing.note_array(at, ty.unwrap_or(wanted)));
-                        return Ok(None);
-                    };
-                    let typed = |member| match ty {
-                        Some(ty) => self.typing.typed(member, ty).map(|it| Some(it.into())),
-                        None => Ok(Some(member)),
-                    };
-                    members_of(&text, position, dates)?.into_iter().map(typed).collect()
+                Operand::Untyped(Untyped { text: Some(text), argument: None, position, dates }) => {
+                    let members = exact::array_members(&text).map_err(|error| error.at(position))?.into_iter();
+                    members.map(|text| Operand::Untyped(Untyped { text, argument: None, position, dates })).collect()
                 }
-                Operand::Typed(_) => {
-                    Err(Error::new(Code::new(b"42809"), "op ANY/ALL (array) requires array on right side"))
+                operand => {
+                    let array = self.typing.typed(operand, array_of(wanted)?)?;
+                    let no_array =
+                        || Error::new(Code::new(b"42809"), "op ANY/ALL (array) requires array on right side");
+                    let ty = array.ty().member().ok_or_else(no_array)?;
+                    // A constant's members are a list, by which shards and files are ruled out.
+                    let array =
+                        self.typing.simplified(array.clone()).ok().filter(|it| it.literal().is_some()).unwrap_or(array);
+                    let literal = |value| match value {
+                        Value::Numeric(number) if ty == Type::Numeric => Expr::from(number),
+                        _ => Expr::Literal(value, ty),
+                    };
+                    match array {
+                        Expr::Literal(Value::Null, _) => return Ok(Listed::Null),
+                        Expr::Literal(array, _) => {
+                            array.members(ty).into_iter().map(literal).map(Operand::Typed).collect()
+                        }
+                        computed => return Ok(Listed::Computed(computed)),
+                    }
                 }
             },
-        }
+        };
+        Ok(Listed::Members(members))
     }
 
     fn any_member(&mut self, value: Operand, comparison: Function, members: Vec<Operand>) -> Result<Expr> {
@@ -229,6 +289,7 @@ impl Binder<'_> {
         let common = common_type(known, "IN").ok();
         let suggested = common.or(value.ty()).unwrap_or(Type::Text);
         let mut value = self.typing.typed(value, suggested)?;
+        check_comparable(value.ty())?;
         let (mut constants, mut others) = (Vec::with_capacity(members.len()), Vec::new());
         let is_a_list = members.len() > 1;
         let listable = comparison == Function::Equal && common.is_some() && is_a_list && !suggested.is_float();
@@ -297,52 +358,4 @@ fn opposite(comparison: Function) -> Function {
         Function::Greater => Function::LessOrEqual,
         _ => Function::Less,
     }
-}
-
-/// Those of an array in its text form, which stands at this position.
-pub(super) fn members_of(text: &str, position: u32, dates: Option<Dates>) -> Result<Vec<Operand>> {
-    let malformed = || Error::new(Code::BAD_TEXT, format!("malformed array literal: \"{text}\"")).at(position);
-    let members = array_members(text).ok_or_else(malformed)?.into_iter();
-    Ok(members.map(|text| Operand::Untyped(Untyped { text, argument: None, position, dates })).collect())
-}
-
-/// A value's text as it stands in that of an array.
-pub fn array_member(text: Option<String>) -> String {
-    let Some(text) = text else { return "NULL".to_owned() };
-    let is_special = |c: char| c.is_ascii_whitespace() || "{},\"\\\x0b".contains(c);
-    match text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(is_special) {
-        true => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")),
-        false => text,
-    }
-}
-
-/// The members of an array of one dimension in PostgreSQL's text form.
-pub fn array_members(text: &str) -> Option<Vec<Option<String>>> {
-    let is_space = |c: char| c.is_ascii() && c.is_whitespace();
-    let inside = text.trim_matches(is_space).strip_prefix('{')?.strip_suffix('}')?.trim_start_matches(is_space);
-    let mut members = Vec::new();
-    let mut chars = inside.chars().peekable();
-    while chars.peek().is_some() {
-        while chars.next_if(|c| is_space(*c)).is_some() {}
-        let quoted = chars.next_if_eq(&'"').is_some();
-        // What a backslash protects is neither white space nor a part of NULL.
-        let (mut member, mut protected_bytes) = (String::new(), 0);
-        while let Some(c) = chars.next_if(|c| if quoted { *c != '"' } else { !matches!(c, ',' | '"' | '{' | '}') }) {
-            member.push(if c == '\\' { chars.next()? } else { c });
-            protected_bytes = if c == '\\' { member.len() } else { protected_bytes };
-        }
-        if quoted {
-            chars.next()?;
-            while chars.next_if(|c| is_space(*c)).is_some() {}
-            members.push(Some(member));
-        } else {
-            member.truncate(member.trim_end_matches(is_space).len().max(protected_bytes));
-            let member = Some(member).filter(|member| !member.is_empty())?;
-            members.push((protected_bytes > 0 || !member.eq_ignore_ascii_case("null")).then_some(member));
-        }
-        if chars.next().is_some_and(|c| c != ',' || chars.peek().is_none()) {
-            return None;
-        }
-    }
-    Some(members)
 }

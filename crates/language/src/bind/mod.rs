@@ -28,6 +28,7 @@ mod declared;
 mod expr;
 mod folded_case;
 mod from;
+mod gather;
 mod group;
 mod items;
 mod joined_change;
@@ -36,6 +37,7 @@ mod membership;
 mod merge;
 mod misreading;
 pub(crate) mod naming;
+mod nested;
 mod order;
 mod over_groups;
 mod padding;
@@ -49,6 +51,7 @@ mod relax;
 mod scope;
 mod select;
 mod series;
+mod sets;
 mod shown;
 mod spelling;
 mod stable;
@@ -71,7 +74,6 @@ use self::declared::Declarations;
 pub use self::declared::Declared;
 use self::folded_case::FoldedCases;
 pub use self::marks::{Mark, Traceable};
-pub use self::membership::{array_member, array_members};
 pub use self::misreading::refuses_a_misreading;
 pub use self::naming::{column_name_of_type, fallback_column_name, own_column_name};
 use self::order::Consumer;
@@ -127,7 +129,7 @@ pub enum Argument {
     Typed(Value, Type),
     /// Not given yet, though its type may be. What is bound with one is good only for its fields and types.
     Pending(Option<Type>),
-    /// An array in its text form, or NULL, whose members the client has given a type.
+    /// An array in its text form, or NULL, with the type of its members.
     Array(Option<String>, Type),
     /// A value of type `character`, with its trailing spaces.
     Character(String),
@@ -169,6 +171,8 @@ pub struct Binder<'a> {
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
     is_rehearsal: bool,
     lost: shown::Lost,
+    /// Those of the outer joins so far.
+    paddings: Vec<nested::Padding>,
     recipient: Recipient,
 }
 
@@ -206,6 +210,7 @@ impl<'a> Binder<'a> {
             complexity: Complexity::default(),
             is_rehearsal: false,
             lost: shown::Lost::default(),
+            paddings: Vec::new(),
             recipient: Recipient::Statement,
         }
     }
@@ -425,14 +430,9 @@ impl<'a> Binder<'a> {
         self.typing.inferred_arguments()
     }
 
-    /// Those to which several statements have given different types, each with one that holds all their values or members.
+    /// Those to which several statements have given different types, each with one that holds all their values.
     pub fn shared_arguments(&self) -> BTreeMap<usize, Type> {
         self.typing.shared_arguments()
-    }
-
-    /// Those of the pending arguments that stand for an array, by their places, each with the type of its members.
-    pub fn array_arguments(&self) -> BTreeMap<usize, Type> {
-        self.typing.arrays.clone()
     }
 
     fn table(&self, name: &Name) -> Result<&'a Table> {

@@ -33,6 +33,7 @@ pub(crate) fn position(mut expr: &Expr) -> Option<u32> {
             | Expr::IsDistinctFrom(first, _)
             | Expr::IsNotDistinctFrom(first, _)
             | Expr::Nested(first)
+            | Expr::CompoundFieldAccess { root: first, .. }
             | Expr::InList { expr: first, .. }
             | Expr::InSubquery { expr: first, .. }
             | Expr::Between { expr: first, .. }
@@ -174,11 +175,13 @@ fn own_name(expr: &Expr, scalars: &BTreeMap<u32, Output>) -> Option<String> {
         Expr::CompoundIdentifier(path) => &path.last()?.value,
         Expr::Function(function) => &function.name.0.last()?.as_ident()?.value,
         Expr::Nested(inner)
+        | Expr::CompoundFieldAccess { root: inner, .. }
         | Expr::Cast { expr: inner, .. }
         | Expr::Collate { expr: inner, .. }
         | Expr::Case { else_result: Some(inner), .. } => return own_name(inner, scalars),
         Expr::Subquery(query) => &scalars.get(&query_position(query)?)?.name,
         Expr::Exists { negated: false, .. } => "exists",
+        Expr::Array(_) => "array",
         Expr::Extract { .. } => "extract",
         Expr::Ceil { .. } => "ceil",
         Expr::Floor { .. } => "floor",
@@ -210,6 +213,7 @@ pub fn fallback_column_name(expr: &Expr) -> &'static str {
 /// The name in PostgreSQL's catalog.
 pub fn column_name_of_type(name: &DataType) -> &'static str {
     match declared(name) {
+        _ if let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(member, _)) = name => column_name_of_type(member),
         Ok((Type::Text, _)) if *name != DataType::Text => "varchar",
         Ok((ty, _)) => cast_name(ty),
         Err(_) => "?column?",
@@ -218,7 +222,7 @@ pub fn column_name_of_type(name: &DataType) -> &'static str {
 
 /// What a column is called that is a literal cast to the type.
 pub(super) fn cast_name(ty: Type) -> &'static str {
-    match ty {
+    match ty.innermost() {
         Type::Bool => "bool",
         Type::Int2 => "int2",
         Type::Int4 => "int4",

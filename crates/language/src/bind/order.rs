@@ -8,6 +8,7 @@ use sqlparser::ast::{self, LimitClause, OrderByKind};
 use super::Binder;
 use super::expr::blame;
 use super::naming::{limit_position, tail_position};
+use super::nested::check_comparable;
 use super::query::BoundQuery;
 use super::scope::{Clause, Scope};
 use super::select::Target;
@@ -147,7 +148,8 @@ impl Binder<'_> {
     /// The same, where one without a type takes this.
     pub(super) fn order_item_as(&mut self, item: &ast::OrderByExpr, ty: Type) -> Result<OrderItem> {
         let operand = self.operand(&item.expr)?;
-        Ok(directed(self.typing.typed(operand, ty)?, item))
+        let value = self.typing.typed(operand, ty)?;
+        check_comparable(value.ty()).map(|()| directed(value, item))
     }
 
     /// The target that each key names. One that is not among the first `width`, the select list, is added after them.
@@ -169,6 +171,7 @@ impl Binder<'_> {
                     })
                 }
             });
+            check_comparable(targets[places[places.len() - 1]].value.ty()).map_err(blame(key))?;
         }
         Ok(places)
     }

@@ -8,6 +8,7 @@ use super::Binder;
 use super::character::TextType;
 use super::declared::Declared;
 use super::folded_case::Limit;
+use super::nested::check_comparable;
 use super::order::{Consumer, OrderAndLimit};
 use super::scope::{Clause, Columns, Scope};
 use super::typing::{Operand, Untyped};
@@ -132,6 +133,9 @@ impl Binder<'_> {
         let text_types: Vec<_> = left.outputs.iter().zip(&right.outputs).map(common).collect();
         let sides = self.align([left, right], &text_types, &op.to_string())?;
         let plan = self.builder.set_operation(operation, all, sides)?;
+        if !all || operation != SetOperation::Union {
+            plan.columns().iter().try_for_each(|column| check_comparable(column.ty))?;
+        }
         plan.columns().into_iter().zip(declared).for_each(|(column, declared)| self.declarations.set(column, declared));
         plan.columns().into_iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(column, ty));
         plan.columns().into_iter().zip(limits).for_each(|(column, limit)| self.note_output(column, limit, None));

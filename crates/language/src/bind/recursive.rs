@@ -9,6 +9,7 @@ use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use super::Binder;
 use super::character::TextType;
 use super::declared::Declared;
+use super::nested::check_comparable;
 use super::order::Consumer;
 use super::query::{BoundQuery, rename};
 use super::scope::Scope;
@@ -156,6 +157,9 @@ impl Binder<'_> {
                 );
                 let hint = "Cast the output of the non-recursive term to the correct type.";
                 return Err(Error::new(Code::new(b"42804"), message).with_hint(hint).at(start(cte.alias.name.span)));
+            }
+            if quantifier != SetQuantifier::All {
+                check_comparable(*ty)?;
             }
             starts.push(Expr::from(*first).cast(*ty)?);
             let next = self.typing.typed(next, *ty)?;

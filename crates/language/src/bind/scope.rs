@@ -6,7 +6,7 @@ use exact::{Code, Column, Error, Expr, Function, Result, Series};
 use sqlparser::ast;
 
 use super::Binder;
-use super::series::series_outside_from;
+use super::series::set_outside_from;
 use super::window::{WindowDefinition, windowing_error};
 use crate::build::grouping::Aggregates;
 use crate::build::window::Windows;
@@ -36,6 +36,8 @@ pub(super) struct Relation {
     whole_name: Option<String>,
     /// The alias that carries a view's whole name. PostgreSQL, which runs relaxed SQL, knows it by no other.
     pub stand_in: Option<String>,
+    /// Whether it is a function of one column, which its own name then stands for too.
+    pub is_scalar: bool,
     columns: Columns,
 }
 
@@ -58,6 +60,8 @@ pub(super) struct QueryLevel {
     pub aggregates: Aggregates,
     pub windows: Windows,
     pub series: Option<(Column, Series)>,
+    /// Whether that counts the parts of arrays or of JSON.
+    pub series_is_of_parts: bool,
     /// What its `WINDOW` clause defines.
     pub named_windows: BTreeMap<String, WindowDefinition>,
     /// In a rehearsal, the windows that are yet to be bound, with their names.
@@ -94,15 +98,26 @@ impl Scope {
             scope.relations[0].stand_in = Some(text.clone());
             return scope;
         }
-        let relation = alias.map(|name| Relation { name, whole_name: None, stand_in: None, columns: columns.clone() });
+        let relation = alias.map(|name| Relation {
+            name,
+            whole_name: None,
+            stand_in: None,
+            is_scalar: false,
+            columns: columns.clone(),
+        });
         Scope { relations: relation.into_iter().collect(), columns }
     }
 
     /// The columns of a table or a view that goes by its own name.
     pub fn of_named(whole: &Name, columns: Columns) -> Scope {
         let name = Name { text: whole.text.rsplit('.').next().unwrap_or_default().to_owned(), ..*whole };
-        let relation =
-            Relation { name, whole_name: Some(whole.text.clone()), stand_in: None, columns: columns.clone() };
+        let relation = Relation {
+            name,
+            whole_name: Some(whole.text.clone()),
+            stand_in: None,
+            is_scalar: false,
+            columns: columns.clone(),
+        };
         Scope { relations: vec![relation], columns }
     }
 
@@ -220,7 +235,7 @@ impl QueryLevel {
         if self.windows.has_result_among(read) {
             Err(windowing_error(format!("window functions are not allowed in {place}")))
         } else if self.series.as_ref().is_some_and(|(column, _)| read.contains(column)) {
-            Err(series_outside_from(place))
+            Err(set_outside_from(place))
         } else {
             Ok(())
         }
@@ -262,6 +277,7 @@ impl Scopes {
             aggregates: Aggregates::default(),
             windows: Windows::default(),
             series: None,
+            series_is_of_parts: false,
             named_windows: BTreeMap::new(),
             postponed_windows: Vec::new(),
         });
@@ -307,7 +323,11 @@ impl Scopes {
             [relation @ .., name] if !relation.is_empty() => find(self.qualified(relation)?, &name.value),
             _ => {
                 let mut levels = self.levels.iter().rev();
-                levels.find_map(|level| find(&level.scope.columns, &path[0].value).transpose()).transpose()
+                let scalar = || self.relation(path).ok().filter(|it| it.is_scalar).map(|it| Ok(&it.columns[0].1));
+                levels
+                    .find_map(|level| find(&level.scope.columns, &path[0].value).transpose())
+                    .or_else(scalar)
+                    .transpose()
             }
         };
         let found = found.and_then(|found| found.ok_or_else(|| self.unknown_column(path)));

@@ -12,6 +12,7 @@ use super::expr::{blame, negated_number};
 use super::folded_case::Limit;
 use super::group::{AboveGroups, has_grouping_sets};
 use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
+use super::nested::check_comparable;
 use super::order::{Consumer, OrderAndLimit};
 use super::peers::BoundSelect;
 use super::query::{BoundQuery, Output};
@@ -117,6 +118,7 @@ impl Binder<'_> {
             _ => Vec::new(),
         };
         let grouping = self.grouping_sets(group_by, &targets[..width])?;
+        grouping.keys.iter().try_for_each(|key| check_comparable(key.ty())).map_err(here)?;
         for output in grouping.outputs.iter().flatten().filter(|_| grouping.sets.len() > 1) {
             // It is no longer a literal, since some sets make it NULL.
             targets[*output].untyped = None;
@@ -195,6 +197,7 @@ impl Binder<'_> {
                     let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
                     return Err(blame(&tail.order[hidden].expr)(Error::new(Code::new(b"42P10"), message)));
                 }
+                columns.iter().try_for_each(|column| check_comparable(column.ty)).map_err(here)?;
                 (plan, columns) = self.builder.group_by_value(plan, &columns, Vec::new());
             }
             _ if is_pulled_up => {
@@ -288,7 +291,6 @@ impl Binder<'_> {
             peers.note(value, expr);
         }
         let untyped = if let Operand::Untyped(untyped) = &operand { Some(untyped.clone()) } else { None };
-        self.typing.check_is_no_array(&operand, Code::UNSUPPORTED)?;
         let value = self.typing.as_text_for_now(operand)?;
         let text_type =
             if value.ty() == Type::Text { self.text_type_as_written(expr) } else { TextType::TextOrVarchar };

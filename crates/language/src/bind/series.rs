@@ -13,11 +13,10 @@ use super::typing::Operand;
 use crate::build::expr::substitute;
 use crate::build::window::WindowKeys;
 
-/// The one function that returns a set of rows.
 pub(super) const GENERATE_SERIES: &str = "generate_series";
 
-pub(super) fn series_outside_from(place: &str) -> Error {
-    Error::unsupported(format_args!("{GENERATE_SERIES} in {place}"))
+pub(super) fn set_outside_from(place: &str) -> Error {
+    Error::unsupported(format_args!("a function that returns a set in {place}"))
         .with_hint("Call it in FROM, and refer to its column.")
 }
 
@@ -51,9 +50,9 @@ impl Binder<'_> {
         let inputs: Vec<_> = exprs.flat_map(Expr::columns).filter(|input| *input != column).unique().collect();
         if self.switches.is_relaxing() {
             // Relaxed SQL breaks ties by sorting by every column, which would have the series made first.
-            return Err(series_outside_from("the select list of a sorted DISTINCT ON that WHY NOT relaxes"));
+            return Err(set_outside_from("the select list of a sorted DISTINCT ON that WHY NOT relaxes"));
         } else if inputs.iter().any(|input| reads(&(*input).into(), &column)) {
-            return Err(series_outside_from("a test of a subquery in the select list of a sorted DISTINCT ON"));
+            return Err(set_outside_from("a test of a subquery in the select list of a sorted DISTINCT ON"));
         }
         values.extend(inputs.iter().copied().map(Expr::from));
         Ok(Some(PostponedSeries { column, series, targets, inputs }))
@@ -106,7 +105,7 @@ impl Binder<'_> {
     /// A column stands in for it until the query's rows are grouped and have their windows.
     pub(super) fn series_in_select_list(&mut self, call: &ast::Function) -> Result<Expr> {
         if self.scopes.current().clause != Clause::Result {
-            return Err(series_outside_from("this place"));
+            return Err(set_outside_from("this place"));
         }
         let series = self.series(&plain_arguments(GENERATE_SERIES, call)?)?;
         match self
@@ -116,7 +115,7 @@ impl Binder<'_> {
             .get_or_insert_with(|| (self.builder.column(series.start.ty()), series.clone()))
         {
             (column, known) if *known == series => Ok((*column).into()),
-            _ => Err(series_outside_from("a select list that has another series")),
+            _ => Err(set_outside_from("a select list that has another series")),
         }
     }
 

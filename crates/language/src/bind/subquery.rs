@@ -10,7 +10,7 @@ use super::Binder;
 use super::aggregate::with_failure;
 use super::naming::query_position;
 use super::order::Consumer;
-use super::query::BoundQuery;
+use super::query::{BoundQuery, Output};
 use super::scope::{Clause, GROUP_KEYS, GROUPING_ARGUMENT};
 use super::typing::Operand;
 use crate::build::decorrelate::SubqueryKind;
@@ -20,9 +20,7 @@ impl Binder<'_> {
     pub(super) fn scalar(&mut self, query: &ast::Query) -> Result<Expr> {
         let operators = self.switches.operator_count();
         let rows = self.subquery(query)?;
-        let [output] = &rows.outputs[..] else {
-            return Err(Error::new(Code::SYNTAX, "subquery must return only one column"));
-        };
+        let output = single_column(&rows)?;
         let column = output.column;
         self.scalars.extend(query_position(query).map(|position| (position, output.clone())));
         let stand_in = self.stand_in(column.ty, rows.plan, SubqueryKind::Scalar(column.into()));
@@ -71,7 +69,7 @@ impl Binder<'_> {
         Ok(self.spelled(stand_in, &format!("{comparison:?} {quantifier}"), Some(value), query, operators))
     }
 
-    fn subquery(&mut self, query: &ast::Query) -> Result<BoundQuery> {
+    pub(super) fn subquery(&mut self, query: &ast::Query) -> Result<BoundQuery> {
         match self.scopes.current().clause {
             Clause::Question => Err(Error::unsupported("a subquery in this condition")),
             Clause::Plain(place) => Err(Error::unsupported(format_args!("a subquery in {place}"))),
@@ -96,7 +94,7 @@ impl Binder<'_> {
         Ok(rows)
     }
 
-    fn stand_in(&mut self, ty: Type, plan: Plan, question: SubqueryKind) -> Column {
+    pub(super) fn stand_in(&mut self, ty: Type, plan: Plan, question: SubqueryKind) -> Column {
         let column = self.builder.column(ty);
         self.subqueries.add(&self.builder, column, plan, question);
         column
@@ -104,7 +102,7 @@ impl Binder<'_> {
 
     /// Notes a subquery's text, by which a group key is recognised. One that has added to the count of `operators` is
     /// like no other, since `WHY NOT` could relax it alone.
-    fn spelled(
+    pub(super) fn spelled(
         &mut self,
         stand_in: Column,
         test: &str,
@@ -124,6 +122,13 @@ impl Binder<'_> {
             self.subqueries.spell(stand_in, Spelling { text, unqualified: format!("{test} {parts}") });
         }
         stand_in.into()
+    }
+}
+
+pub(super) fn single_column(rows: &BoundQuery) -> Result<&Output> {
+    match &rows.outputs[..] {
+        [output] => Ok(output),
+        _ => Err(Error::new(Code::SYNTAX, "subquery must return only one column")),
     }
 }
 

@@ -34,6 +34,11 @@ pub fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
         },
         DataType::Time(None | Some(TIMESTAMP_PLACES), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Time,
         DataType::Uuid => Type::Uuid,
+        DataType::JSON => Type::Json,
+        DataType::JSONB => Type::Jsonb,
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(member, _)) => {
+            return declared(member).map(|(ty, max_chars)| (ty.declared_array(), max_chars));
+        }
         DataType::Interval { fields: None, precision: None } => Type::Interval,
         DataType::Real | DataType::Float4 | DataType::Float(ExactNumberInfo::Precision(..=REAL_BITS)) => Type::Float4,
         DataType::DoublePrecision | DataType::Float8 | DataType::Float(_) => Type::Float8,
@@ -48,7 +53,8 @@ pub fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
                 false => Error::new(Code::UNKNOWN_OBJECT, format!("type \"{name}\" does not exist")),
             };
             return Err(error.with_hint(
-                "The types are smallint, integer, bigint, numeric, text, varchar, uuid, boolean, date, time and timestamp.",
+                "The types are smallint, integer, bigint, numeric, text, varchar, uuid, boolean, date, time, \
+                 timestamp, json and jsonb, and arrays of those.",
             ));
         }
     };
@@ -83,7 +89,6 @@ pub(crate) fn stored_column(name: String, ty: &DataType) -> Result<TableColumn> 
 
 impl Typing<'_> {
     pub(super) fn cast(&mut self, operand: Operand, (ty, max_chars): (Type, Option<u32>)) -> Result<Expr> {
-        let operand = self.for_conversion(operand, ty, Code::new(b"42846"))?;
         let value = self.typed(operand, ty)?;
         // Plain `numeric` keeps a value's digits, so the scale that is known stays known.
         let ty = if ty == Type::Numeric && value.ty().is_number() { value.ty().as_numeric() } else { ty };
@@ -96,7 +101,6 @@ impl Typing<'_> {
 
     /// The operand as a value of the column's type, with the checks of an assignment but for `NOT NULL`.
     pub(super) fn assign(&mut self, operand: Operand, column: &TableColumn) -> Result<Expr> {
-        let operand = self.for_conversion(operand, column.ty, Code::TYPE_MISMATCH)?;
         let mut value = self.typed(operand, column.ty)?.assign(column.ty, &column.name, self.dates)?;
         if let Some(chars) = column.max_chars {
             value = Expr::call(Function::Varchar { chars, cut: false }, vec![value])?;

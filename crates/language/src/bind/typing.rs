@@ -4,7 +4,6 @@ use exact::{Code, Dates, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
 use super::Argument;
-use super::membership::{array_member, members_of};
 use super::misreading::Misreading;
 use super::scope::Clause;
 use crate::syntax::start;
@@ -51,16 +50,12 @@ pub(super) struct Typing<'a> {
     pub arguments: &'a [Argument],
     /// The type that each argument's first use gave it.
     inferred: Vec<Option<Type>>,
-    /// For each argument or its members: a type that holds its values in all statements so far, and whether they differ in type.
+    /// For each argument: a type that holds its values in all statements so far, and whether they differ in type.
     widest: Vec<Option<(Type, bool)>>,
     /// For each, how often it or its members have been taken for integers.
     pub integer_uses: Vec<usize>,
     /// As `inferred`, but of the statement at hand, of which a scenario has several. Later uses have this type too.
     settled: Vec<Option<Type>>,
-    /// As `settled`, of the members of those that have been used as arrays.
-    pub settled_arrays: std::collections::BTreeMap<usize, Type>,
-    /// The type of the members of each pending argument that has been used as an array.
-    pub arrays: std::collections::BTreeMap<usize, Type>,
     /// Whether some argument is pending, so that nothing can be computed yet.
     pub describing: bool,
     /// Whether constants are first folded as PostgreSQL's planner does, which leaves what is stable.
@@ -90,8 +85,6 @@ impl<'a> Typing<'a> {
             settled: vec![None; arguments.len()],
             folds_as_planned: false,
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
-            settled_arrays: Default::default(),
-            arrays: Default::default(),
             point: Vec::new(),
             parameters: None,
             now: None,
@@ -105,7 +98,6 @@ impl<'a> Typing<'a> {
     /// Lets the next statement give the arguments their types as if it stood alone.
     pub(super) fn start_statement(&mut self) {
         self.settled.fill(None);
-        self.settled_arrays.clear();
     }
 
     /// Whether the place of some placeholder may decide its type.
@@ -150,32 +142,32 @@ impl<'a> Typing<'a> {
 
     /// The places of the arguments that some use has given a type.
     pub(super) fn inferred_arguments(&self) -> std::collections::BTreeSet<usize> {
-        (0..self.inferred.len()).filter(|at| self.inferred[*at].is_some() || self.arrays.contains_key(at)).collect()
+        (0..self.inferred.len()).filter(|at| self.inferred[*at].is_some()).collect()
     }
 
     fn widen(&mut self, argument: usize, ty: Type) {
-        self.integer_uses[argument] += usize::from(ty.is_integer());
+        self.integer_uses[argument] += usize::from(ty.innermost().is_integer());
         let (widest, differs) = self.widest[argument].get_or_insert((ty, false));
+        let is_array = widest.member().is_some();
+        if is_array != ty.member().is_some() {
+            return *differs = true;
+        }
+        let (own, ty) = (widest.innermost(), ty.innermost());
         // A driver would send a day as its own midnight, which in UTC may be on the day before.
-        if *widest == Type::Timestamptz && ty.is_moment() {
+        if own == Type::Timestamptz && ty.is_moment() {
             return;
         }
-        let ty = if widest.is_moment() && ty == Type::Timestamptz { Type::Timestamp } else { ty };
-        *differs |= widest.oid_and_size() != ty.oid_and_size();
-        *widest = match widest.common(ty) {
+        let ty = if own.is_moment() && ty == Type::Timestamptz { Type::Timestamp } else { ty };
+        *differs |= own.oid_and_size() != ty.oid_and_size();
+        let both = match own.common(ty) {
             // A float would round what another statement takes exactly.
-            Some(_) if widest.is_float() != ty.is_float() => Type::Numeric,
-            common => common.unwrap_or(*widest),
+            Some(_) if own.is_float() != ty.is_float() => Type::Numeric,
+            common => common.unwrap_or(own),
         };
+        *widest = if is_array { both.declared_array() } else { both };
     }
 
-    /// Notes that a pending argument is used as an array of this type.
-    pub(super) fn note_array(&mut self, argument: usize, of_members: Type) {
-        self.arrays.insert(argument, of_members);
-        self.widen(argument, of_members);
-    }
-
-    /// The arguments to which several statements give different types, each with one that holds all their values or members.
+    /// The arguments to which several statements give different types, each with one that holds all their values.
     pub(super) fn shared_arguments(&self) -> std::collections::BTreeMap<usize, Type> {
         let differing = |(at, widest): (usize, &Option<(Type, bool)>)| Some((at, widest.filter(|it| it.1)?.0));
         self.widest.iter().enumerate().filter_map(differing).collect()
@@ -283,44 +275,14 @@ impl<'a> Typing<'a> {
                 Expr::quoted(text.trim_end_matches(' '), Type::Text)?.into()
             }
             Argument::Pending(Some(ty)) => Expr::null(*ty).into(),
-            Argument::Untyped(text) | Argument::Array(text, _) => {
+            Argument::Array(None, member) => Expr::null(member.declared_array()).into(),
+            Argument::Array(Some(text), member) => self.dates.quoted(text, member.declared_array())?.into(),
+            Argument::Untyped(text) => {
                 Operand::Untyped(Untyped { text: text.clone(), argument, position, dates: None })
             }
             Argument::Pending(None) => Operand::Untyped(Untyped { text: None, argument, position, dates: None }),
         };
         self.as_settled(operand)
-    }
-
-    /// Fails for a placeholder that stands for an array, since no value of ours is one.
-    pub(super) fn check_is_no_array(&self, operand: &Operand, code: Code) -> Result<()> {
-        let Operand::Untyped(Untyped { argument: Some(at), position, .. }) = *operand else { return Ok(()) };
-        let members = match self.arguments[at] {
-            Argument::Array(_, ty) => ty,
-            _ if let Some(ty) = self.settled_arrays.get(&at) => *ty,
-            _ => return Ok(()),
-        };
-        let (number, members) = (at + 1, members.name());
-        let error = Error::new(code, format!("parameter ${number} is of type {members}[], where one value is needed"));
-        Err(error
-            .with_hint(format!("Compare with its members: = ANY (${number}), or <> ALL (${number})."))
-            .at(position))
-    }
-
-    /// An operand that is to be cast or assigned to `ty`. An array can be, to text alone, and is refused with `code` otherwise.
-    pub(super) fn for_conversion(&mut self, operand: Operand, ty: Type, code: Code) -> Result<Operand> {
-        if let (Operand::Untyped(Untyped { text, argument: Some(at), position, .. }), Type::Text) = (&operand, ty)
-            && let Argument::Array(_, of_members) = self.arguments[*at]
-        {
-            let Some(text) = text else { return Ok(Expr::null(Type::Text).into()) };
-            let mut shown = Vec::new();
-            for member in members_of(text, *position, None)? {
-                let member = self.typed(member, of_members)?;
-                let of_member = member.ty();
-                shown.push(array_member(self.dates.text_of(&self.constant(member)?, of_member)?));
-            }
-            return Expr::quoted(&format!("{{{}}}", shown.join(",")), Type::Text).map(Operand::Typed);
-        }
-        self.check_is_no_array(&operand, code).map(|()| operand)
     }
 
     /// Reads an untyped operand as text, in a place that takes any type and so leaves a placeholder's open.
@@ -336,12 +298,11 @@ impl<'a> Typing<'a> {
     /// Reads an untyped operand as `ty`, and leaves any other as it is. A number keeps the digits that it is written
     /// with: `1.00 = '1.004'` is false. A placeholder that was bound before another place gave it a type must agree with that.
     pub(super) fn typed(&mut self, operand: Operand, ty: Type) -> Result<Expr> {
-        self.check_is_no_array(&operand, Code::UNKNOWN_FUNCTION)?;
         let untyped = match operand {
             Operand::Typed(expr) => return Ok(expr),
             Operand::Untyped(untyped) => untyped,
         };
-        let read_as = if ty.is_numeric() { Type::Numeric } else { ty };
+        let read_as = ty.undeclared();
         if let Some(argument) = untyped.argument {
             let settled = *self.settled[argument].get_or_insert(read_as);
             if settled != read_as {
@@ -355,7 +316,7 @@ impl<'a> Typing<'a> {
         }
         let Untyped { text: Some(text), position, dates, .. } = untyped else { return Ok(Expr::null(ty)) };
         let value = dates.unwrap_or(self.dates).quoted(&text, read_as).map_err(|error| error.at(position))?;
-        if dates.is_some() && ty.is_moment() {
+        if dates.is_some() && ty.innermost().is_moment() {
             self.stored_moments.extend(value.literal().and_then(|it| it.to_text(ty)).map(|text| (position, text)));
         }
         Ok(value)
@@ -374,12 +335,17 @@ impl<'a> Typing<'a> {
     /// A call whose untyped arguments take the types that the others suggest.
     pub(super) fn apply(&mut self, function: Function, operands: Vec<Operand>) -> Result<Expr> {
         let types: Vec<_> = operands.iter().map(Operand::ty).collect();
-        let mut args = Vec::with_capacity(operands.len());
+        let (function, mut args) = (function.overload(&types), Vec::with_capacity(operands.len()));
         for (index, operand) in operands.into_iter().enumerate() {
             args.push(match operand {
                 Operand::Typed(expr) => expr,
                 untyped => self.typed(untyped, function.untyped_argument(index, &types))?,
             });
+        }
+        if function.is_comparison()
+            || matches!(function, Function::Same | Function::NullIf | Function::Greatest | Function::Least)
+        {
+            args.iter().try_for_each(|arg| super::nested::check_comparable(arg.ty()))?;
         }
         self.dates.call(function, args)
     }

@@ -8,8 +8,10 @@ use sqlparser::ast;
 
 use super::Binder;
 use super::aggregate::{AGGREGATE_ARGUMENT, is_distinct, no_such_function, ordered_set_named};
-use super::call::{argument_list, arguments};
+use super::call::arguments;
 use super::expr::blame;
+use super::gather::{clauses_of, with_piece};
+use super::nested::check_comparable;
 use super::peers::in_full;
 use super::scope::{Clause, GROUPING_ARGUMENT, Scope};
 use super::typing::{Operand, common_type};
@@ -88,7 +90,7 @@ impl Binder<'_> {
             ast::WindowType::NamedWindow(name) => self.named_window(name)?,
             ast::WindowType::WindowSpec(spec) => self.window_definition(None, spec)?,
         };
-        let written = call;
+        let written = &with_piece(name, call);
         let (call, default) = if let Some(function) = AggregateFunction::named(name) {
             let argument = self.aggregate_argument(function, name, call)?;
             self.check_not_nested([&argument])?;
@@ -97,10 +99,10 @@ impl Binder<'_> {
                 self.add_window_call(written, &window, call, None)
             });
         } else if let Some(function) = ordered_set_named(name, call) {
-            if !matches!(function, OrderedSet::StringAgg { .. }) || !argument_list(name, call)?.1.is_empty() {
+            if !matches!(function, OrderedSet::StringAgg { .. }) || !clauses_of(call).is_empty() {
                 return Err(Error::unsupported(format_args!("OVER for {name} with an ORDER BY of its own")));
             }
-            (WindowCall { function: WindowFunction::StringAgg, ..self.string_agg(function, call)?.1 }, None)
+            (WindowCall { function: WindowFunction::StringAgg, ..self.gathering(name, call)?.1 }, None)
         } else {
             self.window_call(name, call)?
         };
@@ -219,7 +221,7 @@ impl Binder<'_> {
             }
         }
         for key in &spec.partition_by {
-            keys.partition.push(self.expr(key)?);
+            keys.partition.push(self.expr(key).and_then(|key| check_comparable(key.ty()).map(|()| key))?);
         }
         for item in &spec.order_by {
             keys.order.push(self.order_item(item)?);

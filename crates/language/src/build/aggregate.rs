@@ -42,7 +42,9 @@ impl AggregateFunction {
     /// Whether PostgreSQL has it for this type.
     pub fn takes(self, ty: Type) -> bool {
         match self {
-            AggregateFunction::Plain(Fold::Min | Fold::Max) => !matches!(ty, Type::Bool | Type::Uuid),
+            AggregateFunction::Plain(Fold::Min | Fold::Max) => {
+                !matches!(ty, Type::Bool | Type::Uuid | Type::Jsonb) && ty.is_comparable()
+            }
             AggregateFunction::Logical(_) => ty == Type::Bool,
             AggregateFunction::Average => ty.is_number() || ty.is_float() || ty == Type::Interval,
             AggregateFunction::Dispersion { .. } => ty.is_number() || ty.is_float(),

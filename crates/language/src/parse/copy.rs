@@ -20,6 +20,7 @@ const ONLY_FROM: [&str; 9] = [
 ];
 const ONLY_CSV: [&str; 4] = ["escape", "force_not_null", "force_null", "quote"];
 const NOT_BINARY: [&str; 5] = ["decimal_separator", "delimiter", "header", "null", "skip"];
+const NOT_JSON: [&str; 4] = ["decimal_separator", "delimiter", "header", "null"];
 const NOT_PARQUET: [&str; 2] = ["decimal_separator", "skip"];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -115,7 +116,8 @@ impl Reader<'_> {
                 name if format != Format::Csv && ONLY_CSV.contains(&name) => "in CSV mode",
                 name if format == Format::Parquet && NOT_PARQUET.contains(&name) => "for text and CSV",
                 name if format == Format::Binary && NOT_BINARY.contains(&name) => "for text and CSV",
-                "fill_missing" if format != Format::Parquet && header != Header::ByName => {
+                name if format == Format::Json && NOT_JSON.contains(&name) => "for text and CSV",
+                "fill_missing" if !matches!(format, Format::Parquet | Format::Json) && header != Header::ByName => {
                     "for Parquet, or with HEADER BY NAME"
                 }
                 _ => continue,
@@ -165,9 +167,10 @@ impl Reader<'_> {
                     "text" => Format::Text,
                     "binary" => Format::Binary,
                     "parquet" => Format::Parquet,
+                    "json" => Format::Json,
                     other => {
                         let error = Error::unsupported(format!("COPY format \"{other}\""));
-                        return Err(error.with_hint("Use csv, text, binary or parquet.").at(option.position));
+                        return Err(error.with_hint("Use csv, text, binary, json or parquet.").at(option.position));
                     }
                 });
             }

@@ -89,6 +89,7 @@ impl Dialect for Ours {
                 Some(prefixed(parser, UnaryOperator::Not, Precedence::UnaryNot).map(with_not_inside_exists))
             }
             [Token::Word(word), next] if word.keyword == Keyword::INTERVAL && !is_name(word, next) => interval(parser),
+            [Token::Word(_), Token::Period] if is_subscripted_path(parser) => Some(path(parser)),
             [Token::Word(word), next] if is_name(word, next) => Some(parser.parse_identifier().map(Expr::Identifier)),
             [Token::LParen, Token::LParen] if holds_a_query(parser, 0) => Some(subquery(parser)),
             // A sign binds tighter than any operator but a cast.
@@ -140,6 +141,21 @@ fn holds_a_query(parser: &Parser, ahead: usize) -> bool {
     });
     matches!(inner_end.map(|place| token(place + 1)), Some(Token::Word(word))
         if [UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH].contains(&word.keyword))
+}
+
+/// Whether a name with dots is next, and then a bracket. The general parser would take it apart.
+fn is_subscripted_path(parser: &Parser) -> bool {
+    let token = |ahead: usize| &parser.token_at(parser.index() + ahead).token;
+    let end = (1..).step_by(2).find(|at| *token(*at) != Token::Period || !matches!(token(at + 1), Token::Word(_)));
+    end.is_some_and(|end| *token(end) == Token::LBracket)
+}
+
+fn path(parser: &mut Parser) -> Result<Expr, ParserError> {
+    let mut names = vec![parser.parse_identifier()?];
+    while parser.consume_token(&Token::Period) {
+        names.push(parser.parse_identifier()?);
+    }
+    Ok(Expr::CompoundIdentifier(names))
 }
 
 fn subquery(parser: &mut Parser) -> Result<Expr, ParserError> {

@@ -34,13 +34,15 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     let mut tokens = raw_tokens(text)?;
     check_ends_of_numbers(&tokens)?;
     join_continued_strings(&mut tokens)?;
+    read_question_marks(&mut tokens);
     tokens.retain_mut(|token| {
         governor::checkpoint();
         match &mut token.token {
             Token::Whitespace(_) => return false,
             Token::Word(word) if word.quote_style.is_none() => {
                 word.value.make_ascii_lowercase();
-                if is_foreign(word) {
+                // `unnest` in `FROM` is a function like any other.
+                if is_foreign(word) || word.keyword == Keyword::UNNEST {
                     word.keyword = Keyword::NoKeyword;
                 }
             }
@@ -93,6 +95,24 @@ fn check_ends_of_numbers(tokens: &[TokenWithSpan]) -> Result<()> {
     match (0..tokens.len()).find(has_junk) {
         None => Ok(()),
         Some(at) => Err(Error::new(Code::SYNTAX, "trailing junk after numeric literal").at(start(tokens[at].span))),
+    }
+}
+
+/// The operators `?`, `?|` and `?&`, which the general tokenizer takes for a placeholder and what follows it.
+fn read_question_marks(tokens: &mut [TokenWithSpan]) {
+    for at in 0..tokens.len() {
+        if !matches!(&tokens[at].token, Token::Placeholder(name) if name == "?") {
+            continue;
+        }
+        tokens[at].token = match tokens.get(at + 1).map(|next| &next.token) {
+            Some(Token::Pipe) => Token::QuestionPipe,
+            Some(Token::Ampersand) => Token::QuestionAnd,
+            _ => Token::Question,
+        };
+        if tokens[at].token != Token::Question {
+            tokens[at].span.end = tokens[at + 1].span.end;
+            tokens[at + 1].token = Token::Whitespace(Whitespace::Space);
+        }
     }
 }
 

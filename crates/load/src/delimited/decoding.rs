@@ -14,7 +14,7 @@ use tokio_util::io::{ReaderStream, StreamReader};
 
 use super::fields::malformed;
 
-pub(super) type Pieces = BoxStream<'static, Result<Bytes>>;
+pub(crate) type Pieces = BoxStream<'static, Result<Bytes>>;
 
 pub(crate) const BAD_ENCODING: Code = Code::new(b"22021");
 const SIGNATURE_BYTES: usize = 10;
@@ -23,7 +23,7 @@ const DECOMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 const MAX_XZ_MEMORY_BYTES: u64 = 130 << 20;
 
 /// The encoding of this name, which is PostgreSQL's or the web's.
-pub(super) fn encoding_named(name: &str) -> Result<&'static Encoding> {
+pub(crate) fn encoding_named(name: &str) -> Result<&'static Encoding> {
     let plain = name.to_ascii_lowercase().replace(['-', '_'], "");
     let label = match plain.as_str() {
         "unicode" | "sqlascii" => "utf8",
@@ -47,7 +47,7 @@ pub(super) fn encoding_named(name: &str) -> Result<&'static Encoding> {
     })
 }
 
-pub(super) fn not_in(encoding: &str) -> Error {
+pub(crate) fn not_in(encoding: &str) -> Error {
     Error::new(BAD_ENCODING, format!("invalid byte sequence for encoding \"{encoding}\"")).with_hint(
         "Name the file's encoding: ENCODING 'WIN1252' reads Excel's plain CSV from Western Europe or America. \
          If the file is compressed, it must be by gzip, zstd, bzip2 or xz.",
@@ -55,7 +55,7 @@ pub(super) fn not_in(encoding: &str) -> Error {
 }
 
 /// The text in these bytes. A byte order mark overrules the encoding.
-pub(super) async fn decoded(bytes: Pieces, encoding: &'static Encoding) -> Result<Pieces> {
+pub(crate) async fn decoded(bytes: Pieces, encoding: &'static Encoding) -> Result<Pieces> {
     let (head, bytes) = peek(decompressed(bytes).await?).await?;
     let encoding = Encoding::for_bom(&head).map_or(encoding, |(marked, _)| marked);
     if encoding == UTF_8 {

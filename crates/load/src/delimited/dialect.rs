@@ -33,7 +33,7 @@ impl Dialect {
         let quoting = match options.format {
             Format::Text => None,
             Format::Csv => Some(Quoting { quote: options.quote, escape: options.escape }),
-            Format::Parquet | Format::Binary => return None,
+            Format::Parquet | Format::Binary | Format::Json => return None,
         };
         Some(Dialect { delimiter: options.delimiter, null: options.null.clone(), quoting, line_end: b'\n' })
     }

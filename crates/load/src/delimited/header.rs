@@ -122,7 +122,7 @@ pub(super) fn read(
 pub(super) fn refuse_json(line: &[u8], header: Header) -> Result<()> {
     let may_be_json = header != Header::Absent && matches!(line.trim_ascii_start(), [b'[' | b'{', ..]);
     if may_be_json && serde_json::from_slice::<IgnoredAny>(line).is_ok() {
-        let hint = "Save it as CSV or Parquet. Without HEADER, each line is read as a row of text.";
+        let hint = "Load it with FORMAT json. Without HEADER, each line is read as a row of text.";
         return Err(malformed("it is JSON, not a header").with_hint(hint));
     }
     Ok(())

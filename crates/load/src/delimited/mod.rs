@@ -24,8 +24,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use language::CopyOptions;
 
 use self::chunks::{Chunk, Splitter};
-pub(crate) use self::decoding::BAD_ENCODING;
-use self::decoding::{Pieces, decoded, encoding_named};
+pub(crate) use self::decoding::{BAD_ENCODING, Pieces, decoded, encoding_named, not_in};
 pub(crate) use self::diagnosis::{is_figure, stands_for_null, way_to_read};
 pub use self::dialect::Dialect;
 pub(crate) use self::header::Headings;

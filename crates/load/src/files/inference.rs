@@ -28,11 +28,11 @@ pub async fn infer(call: &Call, loader: &Loader, copy: &CopyFrom) -> Result<(Tab
     let inferring = async move {
         let (files, _) =
             Files::list(&loader, copy.path.as_ref().expect("only files are inferred from"), &copy.options).await?;
-        let (is_parquet, remarks) = (copy.options.format == Format::Parquet, SharedRemarks::default());
-        let in_files = if is_parquet {
-            of_parquet(&loader, &files, &copy.columns).await?
-        } else {
-            of_text(&loader, &files, &mut copy, &remarks).await?
+        let remarks = SharedRemarks::default();
+        let in_files = match copy.options.format {
+            Format::Parquet => of_parquet(&loader, &files, &copy.columns).await?,
+            Format::Json => of_json(&loader, &files, &copy.columns).await?,
+            _ => of_text(&loader, &files, &mut copy, &remarks).await?,
         };
         let target = with_folders(&copy.table.text, in_files, &files)?;
         let (mut table, given) = (target.table.clone(), target.positions.len());
@@ -43,7 +43,7 @@ pub async fn infer(call: &Call, loader: &Loader, copy: &CopyFrom) -> Result<(Tab
             column.ty = Shape::of_folders(&texts.map(|(_, text)| text).collect_vec()).ty();
         }
         let mut notices = vec![remarks.take()];
-        if !is_parquet {
+        if !matches!(copy.options.format, Format::Parquet | Format::Json) {
             let mut typings = Vec::from_iter((0..given).map(|_| Typing::new(copy.options.has_decimal_comma)));
             let all = (0..files.files.len()).collect();
             let mut batches = Arc::new(files).read_all(loader, all, Arc::new(target));
@@ -121,6 +121,18 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
         if ty == Type::Numeric && have_floats.contains(name) && !are_exact.contains(name) { Type::Float8 } else { ty }
     };
     Ok(columns.iter().map(|(name, ty)| column(name, settled(name, ty.unwrap_or(Type::Text)))).collect())
+}
+
+/// Those that are `listed`, or else one for each key of any object.
+async fn of_json(loader: &Loader, files: &Files, listed: &[Name]) -> Result<Vec<TableColumn>> {
+    let mut keys = crate::json::Keys::new(listed);
+    for file in &files.files {
+        let bytes = files.open(loader, file).await?.stream();
+        keys.read(bytes, &files.options).await.map_err(|error| files.blame(file, error))?;
+    }
+    let columns = keys.columns().map(|(name, ty)| column(&name, ty)).collect_vec();
+    let none = || Error::new(Code::BAD_COPY, "the files have no key from which to tell a column");
+    if columns.is_empty() { Err(none()) } else { Ok(columns) }
 }
 
 /// All of type text. Without a header, the statement is made to list them.

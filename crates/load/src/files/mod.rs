@@ -140,7 +140,10 @@ impl Files {
             return Err(Error::new(Code::BAD_COPY, format!("{origin} is empty, and so cannot be decompressed")));
         }
         let (options, headings) = (self.options.clone(), self.headings.clone());
-        let batches = delimited::read(loader, content.stream(), file.paths(), options, headings, target);
+        let batches = match options.format {
+            Format::Json => crate::json::read(loader, content.stream(), file.paths(), options, target),
+            _ => delimited::read(loader, content.stream(), file.paths(), options, headings, target),
+        };
         Ok(batches.map_err(move |error| Error { message: format!("{origin}: {}", error.message), ..error }).boxed())
     }
 }

@@ -2,11 +2,11 @@
 
 use std::rc::Rc;
 
-use exact::{Code, Error, Result, Type, Value};
+use exact::{Code, Error, Function, Result, Type, Value};
 
 use super::{Compiler, Frame, OfRow, Scalar, evaluate_all};
 use crate::limits;
-use crate::types::{PgType, array_of, as_str, joined, text};
+use crate::types::{PgType, array_of};
 
 /// A call of a function that returns a set.
 pub(super) struct Set {
@@ -26,22 +26,17 @@ impl Compiler {
         let mut inputs = inputs.to_vec();
         let ty = inputs.iter().map(|input| input.ty).find(|ty| ty.member().is_some()).unwrap_or(PgType::named("_text"));
         let member = member_type(ty)?;
-        let integer = |compute: fn(&[Value], &[Value]) -> Option<usize>, inputs| {
-            Scalar::computed(PgType::named("int4"), inputs, move |values| {
-                let number = compute(&ty.members_of(&values[0])?, values).filter(|_| !values[0].is_null());
-                Ok(number.map_or(Value::Null, |number| Value::Int(number as i64)))
-            })
-        };
         Ok(Some(match (name, inputs.len()) {
-            ("cardinality", 1) => integer(|members, _| Some(members.len()), inputs),
-            ("array_length" | "array_upper", 2) => integer(length_in_dimension, inputs),
-            ("array_lower", 2) => integer(|members, values| length_in_dimension(members, values).map(|_| 1), inputs),
-            ("array_position", 2) => {
-                inputs[1] = self.coerce(inputs[1].clone(), member)?;
-                integer(
-                    |members, values| Some(members.iter().position(|it| it.compare(&values[1]).is_eq())? + 1),
-                    inputs,
-                )
+            (
+                "cardinality" | "array_length" | "array_upper" | "array_lower" | "array_position" | "array_to_string",
+                1..,
+            ) => {
+                // A vector counts as an array here.
+                inputs[0] = self.coerce(inputs[0].clone(), member.array())?;
+                if let ("array_position", [_, wanted]) = (name, &mut inputs[..]) {
+                    *wanted = self.coerce(wanted.clone(), member)?;
+                }
+                self.exact(Function::named(name)?, inputs)?
             }
             ("array_cat", 2) => {
                 let as_array = |input: Scalar| match input.ty {
@@ -55,29 +50,6 @@ impl Compiler {
                     _ => array_of(&[ty.members_of(&values[0])?, ty.members_of(&values[1])?].concat(), held),
                 })
             }
-            ("array_to_string", 2 | 3) => {
-                inputs[0] = self.shown(inputs[0].clone())?;
-                Scalar::computed(PgType::named("text"), inputs, |values| {
-                    let members = PgType::named("_text").members_of(&values[0])?;
-                    let shown =
-                        members.iter().filter_map(|it| [it].into_iter().chain(values.get(2)).find(|it| !it.is_null()));
-                    if values[..2].contains(&Value::Null) {
-                        Ok(Value::Null)
-                    } else {
-                        joined(shown.map(as_str), as_str(&values[1]))
-                    }
-                })
-            }
-            ("string_to_array", 2) => Scalar::computed(PgType::named("_text"), inputs, |values| {
-                let parts: Vec<_> = match (as_str(&values[0]), as_str(&values[1])) {
-                    _ if values[0].is_null() => return Ok(Value::Null),
-                    ("", _) => vec![],
-                    (whole, _) if values[1].is_null() => whole.chars().map(|one| text(one.to_string())).collect(),
-                    (whole, "") => vec![text(whole)],
-                    (whole, separator) => whole.split(separator).map(text).collect(),
-                };
-                array_of(&parts, Type::Text)
-            }),
             _ => return Ok(None),
         }))
     }
@@ -129,11 +101,6 @@ impl Compiler {
             _ => return Ok(None),
         }))
     }
-}
-
-/// The dimension is the second of the values. An array has only one, and an empty one has none.
-fn length_in_dimension(members: &[Value], values: &[Value]) -> Option<usize> {
-    Some(members.len()).filter(|length| *length > 0 && values[1] == Value::Int(1))
 }
 
 pub(super) fn member_type(array: PgType) -> Result<PgType> {

@@ -53,8 +53,7 @@ impl Compiler {
                 joined(from.members_of(&values[0])?.iter().filter_map(|member| member.to_text(Type::Int8)), " ")
             }),
             _ if let Some(member) = to.member().filter(|_| !to.is_vector()) => {
-                let from = if from.member().is_some() { from } else { PgType::named("_text") };
-                let each = self.coerce(Scalar::column(from.member().expect("it is an array's"), 0), member)?;
+                let each = self.coerce(Scalar::column(from.member().unwrap_or(PgType::named("text")), 0), member)?;
                 Scalar::strict(to, vec![value], move |values| {
                     let members = from.members_of(&values[0])?;
                     let members = members.chunks(1).map(|row| each.value(&Frame { row, outer: None }));

@@ -199,8 +199,8 @@ impl Compiler {
         if let Some(holds) = comparison(symbol) {
             let compare = move |values: &[Value]| Ok(Value::Bool(holds(values[0].compare(&values[1]))));
             let sides = self.unify(vec![left, right])?;
-            if sides[0].ty.member().is_some() && holds(Ordering::Less) != holds(Ordering::Greater) {
-                return Err(Error::unsupported("the order of arrays"));
+            if sides[0].ty.is_vector() && holds(Ordering::Less) != holds(Ordering::Greater) {
+                return Err(Error::unsupported("the order of vectors"));
             }
             return Ok(Scalar::strict(PgType::named("bool"), sides, compare));
         }
@@ -224,6 +224,9 @@ impl Compiler {
             }
             "^" => Function::Power,
             "^@" => Function::StartsWith,
+            _ if let Some(function) = Function::PLAIN.iter().find(|it| it.operator() == Some(symbol)) => {
+                function.clone()
+            }
             "&" => return self.on_bits(inputs, |a, b| a & b),
             "|" => return self.on_bits(inputs, |a, b| a | b),
             ">>" => return self.on_bits(inputs, |a, b| a >> (b & 63)),

@@ -22,7 +22,7 @@ use scheduler::{Kept, Suspended};
 use session::{Description, Moment, Session};
 
 use super::connection::{Connection, Preface, Running};
-use super::parameters::{Parameter, arguments, array_oid, declared_type, is_array};
+use super::parameters::{Parameter, arguments, declared_type};
 use super::rows::{Cursor, Formats, write_description, write_message};
 use super::{Result, violation};
 use crate::audit::Entry;
@@ -82,7 +82,10 @@ pub(super) enum State {
 
 impl Prepared {
     fn declared_oid(&self, index: usize) -> Option<u32> {
-        self.oids.get(index).copied().filter(|oid| self.declared[index].is_some() || is_array(*oid))
+        self.oids
+            .get(index)
+            .copied()
+            .filter(|oid| self.declared[index].is_some() || *oid == pgwire::api::Type::BPCHAR_ARRAY.oid())
     }
 
     /// The type that a parameter was described with, which it keeps whatever has become of the columns beside it. Absent
@@ -220,7 +223,7 @@ impl Connection {
         let description = &mut described.description;
         description.shared.retain(|index, _| prepared.has_scenario && prepared.declared_oid(*index).is_none());
         for (index, widest) in &description.shared {
-            *description.arrays.get_mut(index).unwrap_or(&mut description.parameters[*index]) = *widest;
+            description.parameters[*index] = *widest;
         }
         // A client may declare parameters that its statement does not use.
         let types = prepared.declared.iter().enumerate();
@@ -494,7 +497,7 @@ fn described_oid(Described { description, parameter_types, .. }: &Described, ind
     if let Some(Some(ty)) = parameter_types.get(index) {
         return ty.oid();
     }
-    description.arrays.get(&index).map_or(description.parameters[index].oid_and_size().0, |members| array_oid(*members))
+    description.parameters[index].oid_and_size().0
 }
 
 fn fields_bytes(description: &Description) -> usize {

@@ -155,15 +155,10 @@ fn rows_at_once(batch: &Batch) -> usize {
     (CELLS_AT_ONCE / batch.columns.len().max(1)).min(batch.rows * BYTES_AT_ONCE / batch.size_bytes().max(1)).max(1)
 }
 
-/// Its count of dimensions, flags and type; its length and first index; then its members. False for NULL.
+/// One of the catalog's, whose members may have a type that the engine lacks. False for NULL.
 fn write_array(array: &Value, ty: PgType, out: &mut Vec<u8>) -> bool {
-    let Some(member) = ty.member().filter(|_| !array.is_null()) else { return false };
-    let members = ty.members_of(array).expect("a query on the catalog makes only arrays that can be read");
-    let head =
-        [u32::from(!members.is_empty()), members.contains(&Value::Null).into(), member.oid(), members.len() as u32, 1];
-    out.extend(head[..if members.is_empty() { 3 } else { 5 }].iter().flat_map(|field| field.to_be_bytes()));
-    members.iter().for_each(|value| write_with_length(out, |out| value.write_binary(member.held_as(), out)));
-    true
+    let member = ty.member().filter(|_| !array.is_null());
+    member.map(|member| array.write_array(member.held_as(), member.oid(), out)).is_some()
 }
 
 /// Appends a whole message; or nothing, if the statement is stopped while the body is written.

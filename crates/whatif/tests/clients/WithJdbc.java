@@ -47,6 +47,16 @@ public class WithJdbc {
                 }
             }
 
+            PreparedStatement nested = db.prepareStatement("SELECT ? || 3, ?::jsonb - 'b', '{\"a\": 1}'::jsonb ?? 'a'");
+            nested.setArray(1, db.createArrayOf("int4", new Integer[] {1, null}));
+            nested.setString(2, "{\"b\": 1, \"a\": 1.50}");
+            for (int run = 0; run < 8; run++) {
+                ResultSet row = nested.executeQuery();
+                row.next();
+                expect(Arrays.asList(1, null, 3), Arrays.asList((Object[]) row.getArray(1).getArray()));
+                expect("{\"a\": 1.50} true", row.getObject(2) + " " + row.getBoolean(3));
+            }
+
             // It looks this type up in pg_type.
             ResultSet interval = db.createStatement().executeQuery("SELECT interval '1 day'");
             interval.next();

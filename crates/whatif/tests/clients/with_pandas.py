@@ -5,6 +5,7 @@ from unittest import TestCase, main
 
 import pandas
 import sqlalchemy
+from sqlalchemy.dialects.postgresql import ARRAY, JSONB
 
 
 class Pandas(TestCase):
@@ -17,6 +18,13 @@ class Pandas(TestCase):
         scenario = sqlalchemy.text("WHAT IF (UPDATE plans SET rate = rate * :factor) SELECT * FROM revenue")
         frame = pandas.read_sql(scenario, self.db, params={"factor": Decimal("2")}, coerce_float=False)
         self.assertEqual(frame.to_dict("list"), {"name": ["Basic", "Plus"], "revenue": [3, Decimal("0.4")]})
+
+    def test_json_and_arrays_are_written_and_read(self) -> None:
+        frame = pandas.DataFrame({"more": [{"a": [1]}], "tags": [["x", "y"]]})
+        with self.db.begin() as transaction:
+            frame.to_sql("nested", self.db, index=False, dtype={"more": JSONB, "tags": ARRAY(sqlalchemy.Text)})
+            self.assertEqual(pandas.read_sql_table("nested", self.db).to_dict("list"), frame.to_dict("list"))
+            transaction.rollback()
 
     def test_a_query_given_as_a_string(self):
         frame = pandas.read_sql("SELECT started_at FROM calls ORDER BY 1", self.db)

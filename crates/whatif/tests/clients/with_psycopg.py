@@ -5,6 +5,7 @@ from decimal import Decimal
 from unittest import TestCase, main
 
 import psycopg
+from psycopg.types.json import Json, Jsonb
 
 CUT = "WHAT IF (UPDATE plans SET rate = rate * %s WHERE name = %s) SELECT * FROM revenue"
 
@@ -29,6 +30,14 @@ class Psycopg(TestCase):
         for mark, binary in (("%t", False), ("%b", True)):
             row = self.db.execute("SELECT " + ", ".join([mark] * len(values)), values, binary=binary).fetchone()
             self.assertEqual(row, values)
+
+    def test_json_and_arrays_come_back_as_they_went(self) -> None:
+        document = {"b": [1, "é", None], "a": {"ok": True}}
+        lists = ([1, None], [Decimal("1.50")], [date(2026, 1, 2)], [0.5], [True], [timedelta(days=1)])
+        for mark, binary in (("%t", False), ("%b", True)):
+            sent = (Jsonb(document), Json(document), [Jsonb(document)], *lists, ['a "b"', "NULL", None])
+            row = self.db.execute(f"SELECT {', '.join([mark] * len(sent))}::text[]", sent, binary=binary).fetchone()
+            self.assertEqual(row, (document, document, [document], *lists, sent[-1]))
 
     def test_reads_work_in_the_default_transaction_and_writes_of_captures_do_not(self):
         with psycopg.connect() as db:

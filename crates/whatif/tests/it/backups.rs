@@ -18,6 +18,8 @@ const FILL: &str = "
     CREATE TABLE plans DISTRIBUTED REPLICATED AS SELECT n AS plan, n + 0.5 AS rate FROM generate_series(0, 2) n;
     CREATE TABLE loose DISTRIBUTED RANDOMLY AS SELECT 1 AS n;
     CREATE TABLE empty (n int);
+    CREATE TABLE nested AS SELECT jsonb_build_object('fee', n * 1.50) AS more, ARRAY[n, NULL] AS list FROM generate_series(1, 9) n;
+    CREATE CAPTURE listed AS SELECT more, unnest(list) FROM nested ALLOW (UPDATE nested SET list);
     CREATE VIEW rated AS SELECT customer, day, seconds * rate AS price FROM sales.calls JOIN customers USING (customer) JOIN plans USING (plan);
     SET merge_limit_terms = 0;
     CREATE CAPTURE bills AS SELECT customer, sum(price) AS bill FROM rated GROUP BY 1
@@ -30,7 +32,8 @@ const FILL: &str = "
     CREATE ROLE pricing;
     CREATE USER ada PASSWORD 'x' IN ROLE pricing;
     GRANT SELECT ON plans TO pricing";
-const QUESTIONS: [&str; 8] = [
+const QUESTIONS: [&str; 9] = [
+    "WHAT IF (UPDATE nested SET list = list || 0) SELECT * FROM listed JOIN nested USING (more)",
     "SELECT * FROM sales.calls WHERE customer = 7",
     "SELECT day, sum(price) FROM rated GROUP BY 1",
     "SELECT * FROM loose FULL JOIN empty USING (n)",

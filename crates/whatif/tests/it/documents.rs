@@ -68,6 +68,13 @@ fn access() {
 }
 
 #[test]
+fn json_and_arrays() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    check("json.md", &service);
+    check("arrays.md", &service);
+}
+
+#[test]
 fn loading() {
     check("loading.md", &Service::start(WHATIF, 1).unwrap());
 }

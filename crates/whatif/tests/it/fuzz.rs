@@ -67,6 +67,11 @@ fn wide_scenarios_on_one_node() {
 }
 
 #[test]
+fn json_and_arrays_on_a_cluster() {
+    without_differences(3, 2, 9000..9016, Shapes { nested: true, ..Shapes::default() });
+}
+
+#[test]
 fn totals_over_bills_on_one_node() {
     agrees_with_postgresql(1, 4, 4000..4150, Shapes { bills: true, ..Shapes::default() });
 }

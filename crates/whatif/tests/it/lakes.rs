@@ -67,6 +67,11 @@ fn random_evolutions_read_as_they_do_to_their_writers() {
 }
 
 #[test]
+fn lists_structs_and_maps_are_arrays_and_json() {
+    run(1, &["test_nested"]);
+}
+
+#[test]
 fn a_table_and_its_pin_are_restored_into_other_shards_and_outlive_a_node() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().to_str().unwrap();

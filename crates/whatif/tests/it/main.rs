@@ -37,6 +37,7 @@ mod load_dates;
 mod load_files;
 mod load_folders;
 mod load_inferred;
+mod load_json;
 mod load_parquet;
 mod load_text;
 mod loading;

@@ -4,13 +4,13 @@ use algebra::{Fresh, Plan};
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 use language::{Field, Mark};
 
-use crate::report::{json_object, text};
+use crate::report::{jsonb_list, jsonb_object, text};
 
 const EXAMPLES_MAX: usize = 5;
 
 /// The columns of `trace()`.
 pub fn fields() -> Vec<Field> {
-    let types = [Type::Text, Type::Int8, Type::Int8, Type::Int8, Type::Json];
+    let types = [Type::Text, Type::Int8, Type::Int8, Type::Int8, Type::Jsonb];
     let names = ["operator", "rows_in", "rows_dropped", "rows_added", "examples"];
     names.into_iter().zip(types).map(|(name, ty)| Field::new(name, ty)).collect()
 }
@@ -101,16 +101,17 @@ impl Tally {
     }
 
     /// The row of `trace()`.
-    pub fn row(&self, Count { mark, plan }: &Count) -> Vec<Value> {
+    pub fn row(&self, Count { mark, plan }: &Count) -> Result<Vec<Value>> {
         let columns = plan.columns().split_off(self.totals.len());
         let examples = self.examples.iter().filter(|_| !columns.is_empty()).map(|(dropped, added, keys)| {
-            let values = keys.iter().zip(&columns).map(|(value, column)| value.to_json(column.ty));
-            let key = json_object(mark.keys.iter().map(String::as_str).zip(values));
+            let values = mark.keys.iter().zip(keys).zip(&columns);
+            let key = jsonb_object(values.map(|((name, value), column)| (&**name, value.clone(), column.ty)))?;
             let counts = [("dropped", dropped), ("added", added)].into_iter().filter(|(_, count)| **count > 0);
-            json_object(counts.map(|(name, count)| (name, count.to_string())).chain([("key", key)]))
+            let counts = counts.map(|(name, count)| (name, Value::Int(*count), Type::Int8));
+            jsonb_object(counts.chain([("key", key, Type::Jsonb)]))
         });
-        let examples = text(&format!("[{}]", Vec::from_iter(examples).join(", ")));
-        [text(&mark.operator.name)].into_iter().chain(self.totals.map(Value::Int)).chain([examples]).collect()
+        let examples = jsonb_list(examples.collect::<Result<Vec<_>>>()?, Type::Jsonb)?;
+        Ok([text(&mark.operator.name)].into_iter().chain(self.totals.map(Value::Int)).chain([examples]).collect())
     }
 
     /// For a count from [`super::Trace::of_partners`], of these tables: a sentence, if there are rows and none has a partner.

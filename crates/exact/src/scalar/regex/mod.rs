@@ -19,7 +19,7 @@ use self::stoppable::Stoppable;
 use self::translate::{Translation, invalid, refusal};
 use super::mistyped;
 use super::text::allowed;
-use crate::{Code, Error, Function, Result, Value};
+use crate::{Code, Error, Function, Result, Type, Value};
 
 /// How many compiled patterns each thread keeps.
 const PATTERNS_KEPT: usize = 8;
@@ -65,6 +65,24 @@ pub(crate) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
                 }
                 whole => part(text, whole),
             }
+        }
+        (Function::RegexGroups, [text, pattern, flags @ ..]) => {
+            let pattern = Pattern::compiled(pattern, has_flag(flags, 'i', "i")?)?;
+            let has_group = pattern.translation.has_group;
+            match pattern.for_parts(has_group)?.find(text, 0)? {
+                Some(whole) if has_group => {
+                    let groups = pattern.groups(text, &whole)?;
+                    let groups = groups.iter().skip(1).map(|span| part(text, span.map(|span| span.range())));
+                    Value::array(groups, Type::Text)?
+                }
+                None => Value::Null,
+                whole => Value::array([part(text, whole)], Type::Text)?,
+            }
+        }
+        (Function::RegexSplit, [text, pattern, flags @ ..]) => {
+            let pattern = Pattern::compiled(pattern, has_flag(flags, 'i', "i")?)?;
+            let parts = pattern.for_parts(false)?.split(text)?;
+            Value::array(parts.into_iter().map(|span| part(text, Some(span))), Type::Text)?
         }
         (Function::RegexReplace, [text, pattern, replacement, flags @ ..]) => {
             let pattern = Pattern::compiled(pattern, has_flag(flags, 'i', "gi")?)?;
@@ -163,6 +181,22 @@ impl Pattern {
         let mut groups = self.first.create_captures();
         self.first.search_captures(&Input::new(text).range(whole.clone()).anchored(Anchored::Yes), &mut groups);
         Ok(groups)
+    }
+
+    /// What lies between the matches. An empty match counts neither at an end nor just after another.
+    fn split(&self, text: &str) -> Result<Vec<Range<usize>>> {
+        let (mut parts, mut start, mut from) = (Vec::new(), 0, Some(0));
+        while let Some(whole) = from.map_or(Ok(None), |from| self.find(text, from))? {
+            governor::checkpoint();
+            if whole.start < text.len() && whole.end > start {
+                parts.push(start..whole.start);
+                start = whole.end;
+            }
+            let step = if whole.is_empty() { text[whole.end..].chars().next().map(char::len_utf8) } else { Some(0) };
+            from = step.map(|step| whole.end + step);
+        }
+        parts.push(start..text.len());
+        Ok(parts)
     }
 
     fn replace(&self, text: &str, replacement: &str, is_global: bool) -> Result<String> {

@@ -24,6 +24,7 @@ use super::{Contents, Location, bucket_named, child, identity_of, several_at_onc
 use crate::columns::{Columns, LakeColumn, Place};
 use crate::files::{File, MAX_FILES, NO_SUCH_FILE, Stores, unreadable};
 use crate::lakes::Reading;
+use crate::nested::{InnerField, Layout};
 use crate::parquet_file::{unless_it_panics, value_of};
 use crate::snapshot::{DataFile, Object, exactly};
 use crate::statistics::spanning;
@@ -174,13 +175,14 @@ fn columns(snapshot: &SnapshotRef) -> (Contents, Vec<Partitioning>) {
     let (mut contents, mut partitionings) = (Contents::default(), vec![]);
     contents.columns.table = configuration.metadata().id().to_owned();
     for field in snapshot.schema().fields() {
-        let own = if let DataType::Primitive(own) = field.data_type() { Some(own) } else { None };
-        let Some((own, ty)) = own.and_then(|own| Some((own, type_of(own)?))) else {
+        let Some(layout) = layout_of(field.data_type(), mode) else {
             contents.leave_out(&field.name, unknown_types::as_written(field));
             continue;
         };
         let name = field.physical_name(mode).to_owned();
-        if configuration.logical_partition_columns().contains(&field.name) {
+        if let DataType::Primitive(own) = field.data_type()
+            && configuration.logical_partition_columns().contains(&field.name)
+        {
             partitionings.push(Partitioning {
                 position: contents.columns.all.len(),
                 name: name.clone(),
@@ -191,7 +193,7 @@ fn columns(snapshot: &SnapshotRef) -> (Contents, Vec<Partitioning>) {
         contents.columns.all.push(LakeColumn {
             field_id: field.column_mapping_id().filter(|_| is_by_id).map(|id| id as i32),
             stored_names: if is_by_id { vec![] } else { vec![name] },
-            ..LakeColumn::named(&field.name, ty)
+            ..LakeColumn::laid_out(&field.name, layout)
         });
     }
     (contents, partitionings)
@@ -228,6 +230,30 @@ impl Partitioning {
             Err(_) => read_as(ty).filter(is_unchanged),
         }
     }
+}
+
+/// None, if we lack the type of some part.
+fn layout_of(own: &DataType, mode: ColumnMappingMode) -> Option<Layout> {
+    Some(match own {
+        DataType::Primitive(own) => Layout::Plain(type_of(own)?),
+        DataType::Array(list) => Layout::List(layout_of(list.element_type(), mode)?.into()),
+        DataType::Map(map) => {
+            Layout::Map([layout_of(map.key_type(), mode)?, layout_of(map.value_type(), mode)?].into())
+        }
+        DataType::Struct(fields) => {
+            let is_by_id = mode == ColumnMappingMode::Id;
+            let inner = |field: &delta_kernel::schema::StructField| {
+                Some(InnerField {
+                    name: field.name.clone(),
+                    id: field.column_mapping_id().filter(|_| is_by_id).map(|id| id as i32),
+                    stored_names: if is_by_id { vec![] } else { vec![field.physical_name(mode).to_owned()] },
+                    layout: layout_of(field.data_type(), mode)?,
+                })
+            };
+            Layout::Struct(fields.fields().map(inner).collect::<Option<_>>()?)
+        }
+        _ => return None,
+    })
 }
 
 fn type_of(own: &PrimitiveType) -> Option<Type> {

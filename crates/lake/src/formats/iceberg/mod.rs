@@ -19,7 +19,7 @@ use serde::Deserialize;
 use serde_json::Value as Json;
 use serde_json::value::{RawValue, to_raw_value};
 
-use self::values::{literal, type_of};
+use self::values::{layout_of, literal};
 use super::{Contents, Location, several_at_once};
 use crate::columns::LakeColumn;
 use crate::files::Stores;
@@ -90,20 +90,22 @@ impl State {
         contents.columns.table = self.metadata.uuid().to_string();
         self.fields.unknown.iter().for_each(|(name, ty)| contents.leave_out(name, ty));
         for field in &self.fields.known {
-            let Some((own, ty)) = field.field_type.as_primitive_type().and_then(|own| Some((own, type_of(own)?)))
-            else {
+            let mapped = mapping.fields().iter().filter(|mapped| mapped.field_id() == Some(field.id));
+            let Some(layout) = layout_of(&field.field_type, mapped.clone().next().map_or(&[], |it| it.fields())) else {
                 contents.leave_out(&field.name, &field.field_type);
                 continue;
             };
-            let default = literal(field.initial_default.as_ref(), own, ty);
-            let mapped = mapping.fields().iter().filter(|mapped| mapped.field_id() == Some(field.id));
+            let default = match field.field_type.as_primitive_type() {
+                Some(own) => literal(field.initial_default.as_ref(), own, layout.ty()),
+                None => field.initial_default.is_none().then_some(exact::Value::Null),
+            };
             contents.columns.all.push(LakeColumn {
                 field_id: Some(field.id),
                 stored_names: mapped.flat_map(|mapped| mapped.names()).cloned().collect(),
                 default: default.ok_or_else(|| {
                     location.refusal(format_args!("the default of \"{}\" is not understood", field.name))
                 })?,
-                ..LakeColumn::named(&field.name, ty)
+                ..LakeColumn::laid_out(&field.name, layout)
             });
         }
         Ok(contents)

@@ -8,11 +8,35 @@ use arrow::array::{
     StringArray, Time64MicrosecondArray, TimestampMicrosecondArray, TimestampNanosecondArray,
 };
 use exact::{Type, Value};
-use iceberg::spec::{Datum, Literal, PrimitiveLiteral, PrimitiveType};
+use iceberg::spec::{Datum, Literal, MappedField, NestedField, PrimitiveLiteral, PrimitiveType};
 
+use crate::nested::{InnerField, Layout};
 use crate::parquet_file::value_of;
 
-pub(super) fn type_of(own: &PrimitiveType) -> Option<Type> {
+/// None, if we lack the type of some part. `mapped` has the names of its parts, for files without ids.
+pub(super) fn layout_of(own: &iceberg::spec::Type, mapped: &[Arc<MappedField>]) -> Option<Layout> {
+    use iceberg::spec::Type::{List, Map, Primitive, Struct};
+    let mapping = |field: &NestedField| mapped.iter().find(|mapped| mapped.field_id() == Some(field.id));
+    let of_part = |field: &NestedField| {
+        let inner = mapping(field).map_or(&[][..], |mapped| mapped.fields());
+        layout_of(&field.field_type, inner).filter(|_| field.initial_default.is_none())
+    };
+    Some(match own {
+        Primitive(own) => Layout::Plain(type_of(own)?),
+        List(list) => Layout::List(of_part(&list.element_field)?.into()),
+        Map(map) => Layout::Map([of_part(&map.key_field)?, of_part(&map.value_field)?].into()),
+        Struct(fields) => {
+            let inner = |field: &Arc<NestedField>| {
+                let stored_names = mapping(field).map_or_else(Vec::new, |mapped| mapped.names().to_vec());
+                Some(InnerField { name: field.name.clone(), id: Some(field.id), stored_names, layout: of_part(field)? })
+            };
+            Layout::Struct(fields.fields().iter().map(inner).collect::<Option<_>>()?)
+        }
+        _ => return None,
+    })
+}
+
+fn type_of(own: &PrimitiveType) -> Option<Type> {
     use PrimitiveType::*;
     Some(match *own {
         Boolean => Type::Bool,

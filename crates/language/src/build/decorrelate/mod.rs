@@ -36,6 +36,28 @@ fn computes_fallibly(plan: &Plan) -> bool {
     })
 }
 
+/// Whether the plan is a series that reads no rows, with columns that are computed from it.
+fn is_one_series(plan: &Plan) -> bool {
+    match plan {
+        Plan::Series { input, .. } => **input == Plan::unit(),
+        Plan::Extend { input, .. } | Plan::Keep { input, .. } => is_one_series(input),
+        _ => false,
+    }
+}
+
+/// Such a plan, made for each of the rows.
+fn on_top_of(rows: Plan, plan: Plan) -> Plan {
+    match plan {
+        Plan::Series { column, series, .. } => rows.series(column, series),
+        Plan::Extend { input, column, value } => on_top_of(rows, *input).extend(column, value),
+        Plan::Keep { input, columns } => {
+            let kept = [rows.columns(), columns].concat();
+            on_top_of(rows, *input).keep(kept)
+        }
+        _ => unreachable!("it is one series"),
+    }
+}
+
 /// Joins one subquery to its outer rows.
 pub struct Decorrelator<'b> {
     builder: &'b mut PlanBuilder,
@@ -80,10 +102,8 @@ impl Decorrelator<'_> {
         if !depends(&right, &outer) {
             return Ok(self.join(left, kind, right, self.guarded(on, &outer)));
         }
-        if let (JoinKind::Inner, Plan::Series { input, column, series }) = (kind, &right)
-            && **input == Plan::unit()
-        {
-            return Ok(left.series(*column, series.clone()).filter(on));
+        if kind == JoinKind::Inner && is_one_series(&right) {
+            return Ok(on_top_of(left, right).filter(on));
         }
         let mut conditions = Vec::new();
         let pulled = if computes_fallibly(&right) { None } else { self.pull(right.clone(), &outer, &mut conditions) };

@@ -48,19 +48,21 @@ def numbers(*ranged):
 
 class Types(lake.LakeTest):
     def test_values_come_back_as_they_went_also_from_partitions(self):
-        names = [name for name in ALL_TYPES.column_names if name != "tags"]
-        expected = [tuple(row.values()) for row in ALL_TYPES.select(names).to_pylist()]
+        names = ALL_TYPES.column_names
+        expected = [tuple(row.values()) for row in ALL_TYPES.to_pylist()]
         partitions = [None, "truth", "small", "big", "Text", "day", "moment", "instant"]
         for Format, partition_by in [(Parquet, None), *((f, p) for f in (Iceberg, Delta) for p in partitions)]:
             with self.subTest(Format=Format, partition_by=partition_by):
                 self.run_sql("DROP TABLE IF EXISTS t")
-                self.attach("t", Format(FOLDER, ALL_TYPES, partition_by))
-                self.assertEqual(sum('column "tags" is left out' in notice for notice in self.notices), 1)
+                raw = pa.array([b"xyz", None], pa.binary(3 if Format is Parquet else -1))
+                self.attach("t", Format(FOLDER, ALL_TYPES.append_column("raw", raw), partition_by))
+                self.assertEqual(sum('column "raw" is left out' in notice for notice in self.notices), 1)
                 self.notices.clear()
                 self.assertEqual(self.rows("SELECT * FROM t ORDER BY 1"), expected)
                 for name in names:
+                    cast = "::bigint[]" if name == "tags" else ""
                     found = self.reader.execute(
-                        f'SELECT count(*) FROM t WHERE "{name}" = %s', [ALL_TYPES[name][0].as_py()]
+                        f'SELECT count(*) FROM t WHERE "{name}" = %s{cast}', [ALL_TYPES[name][0].as_py()]
                     )
                     self.assertEqual(found.fetchone(), (1,), name)
 

@@ -95,7 +95,7 @@ class IcebergPartitions(lake.LakeTest):
                 file.write_bytes(file.read_bytes().replace(written, written.replace(b"binary", b"sphere")))
         self.attach("t", table)
         self.assertIn('column "place" is left out, since its type sphere is not supported', self.notices)
-        self.assertEqual(self.rows("TABLE t"), [(1, Decimal("1.5"))])
+        self.assertEqual(self.rows("TABLE t"), [(1, ["a"], {"a": 1}, Decimal("1.5"))])
 
     def test_a_field_that_a_manifest_lacks_is_an_error(self):
         table = Iceberg(FOLDER, pa.table({"n": [1], "region": ["North"]}), "region")
