@@ -5,7 +5,7 @@
 //!
 //! The matches here name every operator, and a column that has not been shown to be safe can fail.
 
-use exact::{Columns, Expr, Fold, OrderedSet, WindowFunction};
+use exact::{Aggregate, Columns, Expr, Fold, OrderedSet, WindowFunction};
 
 use crate::{JoinKind, Plan};
 
@@ -13,6 +13,13 @@ impl Plan {
     /// Whether any of its operators can fail on some row.
     pub fn can_fail(&self) -> bool {
         self.contains(&|node| node.operator_can_fail(&Expr::can_fail))
+    }
+
+    /// Whether it has a sum that can leave its type's range.
+    pub fn can_overflow(&self) -> bool {
+        self.contains(&|node| {
+            matches!(node, Plan::Aggregate { aggregates, .. } if aggregates.iter().any(|(_, it)| can_overflow(it)))
+        })
     }
 
     /// Whether the top operator has an expression that `fails`, or rejects some step, count or fraction that a row gives it.
@@ -45,6 +52,10 @@ impl Plan {
     }
 }
 
+pub(crate) fn can_overflow(aggregate: &Aggregate) -> bool {
+    aggregate.fold == Fold::Sum && !aggregate.ty.is_number()
+}
+
 /// The columns of a plan that can be left unread without hiding an error.
 #[derive(Default)]
 pub struct SafeColumns(Columns);
@@ -72,8 +83,7 @@ impl SafeColumns {
             Plan::Union { inputs, .. } => inputs.iter().all(|input| self.0.contains(&input.columns()[place])),
             Plan::Aggregate { aggregates, .. } => {
                 let aggregate = &aggregates[place].1;
-                let can_overflow = aggregate.fold == Fold::Sum && !aggregate.ty.is_number();
-                !can_overflow && !self.can_fail(&aggregate.argument)
+                !can_overflow(aggregate) && !self.can_fail(&aggregate.argument)
             }
             Plan::Join { right, .. } => !fails && !right.can_fail(),
             // A scenario's own errors are found when it is admitted, whether or not its values are read.

@@ -6,10 +6,10 @@
 //! Both sides are bound with the capture's own clock and arguments, and over its tables under the names that it has for them. Those are
 //! found by their ids, so no rename shows, and a name that has passed to another table or column does.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use algebra::{Fresh, Plan};
-use exact::{Column, Expr, Function, Result};
+use exact::Result;
 use language::{CreateCapture, Relations};
 use tables::{Origin, Transaction};
 
@@ -21,44 +21,10 @@ pub fn plain_form(plan: Plan) -> Plan {
     algebra::prune(plan).renumbered(&mut Fresh::default())
 }
 
-/// The same, also without what decides only whether it fails or which of equal values it shows. Versions differ in that.
+/// The same, also without what decides only whether it fails. Versions differ in that.
 pub fn form_of_its_rows(plan: Plan) -> Plan {
-    let (mut plan, mut spelled) = (plan.without_side_checks().without_narrowings(|_| true), vec![]);
+    let mut plan = plan.without_side_checks().without_narrowings(|_| true);
     drop_idle_sorts(&mut plan, true);
-    // A value that is folded as a text is folded as itself, and so are the columns that carry it.
-    plan.walk(&mut |node| {
-        let exprs = node.exprs();
-        for (column, value) in node.defines().into_iter().zip(exprs).filter(|_| !matches!(node, Plan::Window { .. })) {
-            if let Expr::Call { function: Function::Spelled, args, .. } = value {
-                spelled.push((column, args[0].ty()));
-            }
-        }
-    });
-    plan.walk_mut(&mut |node| {
-        let Plan::Window { window, .. } = node else { return };
-        for (column, call) in &mut window.calls {
-            if let Some(&(_, ty)) = spelled.iter().find(|(own, _)| call.arguments.first() == Some(&(*own).into())) {
-                call.ty = ty;
-                spelled.push((*column, ty));
-            }
-        }
-    });
-    let retyped = HashMap::<_, _>::from_iter(spelled.iter().map(|&(column, ty)| (column, Column { ty, ..column })));
-    let unspelled = HashMap::<_, _>::from_iter(
-        retyped.iter().flat_map(|(text, own)| Some((Expr::from(*text).unspelled(own.ty).ok()?, *text))),
-    );
-    plan.walk_mut(&mut |node| {
-        for expr in node.exprs_mut() {
-            expr.replace(&mut |part| match part {
-                Expr::Call { function: Function::Spelled, args, .. } => Some(args[0].clone()),
-                _ => unspelled.get(part).map(|text| Expr::from(*text)),
-            });
-        }
-        if let Plan::Aggregate { aggregates, .. } = node {
-            aggregates.iter_mut().for_each(|(column, it)| it.ty = retyped.get(column).map_or(it.ty, |own| own.ty));
-        }
-    });
-    plan.rename(&retyped);
     plain_form(algebra::without_aliases(algebra::prune(plan)))
 }
 

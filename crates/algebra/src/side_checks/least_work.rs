@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
 
+use crate::fallible::can_overflow;
 use crate::{Fresh, Plan, SafeColumns, prune};
 
 /// A plan without rows that fails where these values of these rows do. Absent if they cannot.
@@ -19,7 +20,7 @@ pub(super) fn check_of(rows: &Plan, values: &[Column]) -> Result<Option<Plan>> {
     // As one disjunction, no count spares another.
     let never = Expr::any(counts.iter().map(is_negative).collect::<Result<Vec<_>>>()?);
     let check = prune(rows.clone().aggregate(vec![], counts).filter(vec![never]).keep(vec![]));
-    Ok(check.can_fail().then(|| check.renumbered(&mut Fresh::default())))
+    Ok((check.can_fail() || check.can_overflow()).then(|| check.renumbered(&mut Fresh::default())))
 }
 
 /// What the counts of a check that is known to be due are compared with. None is below it either.
@@ -92,6 +93,10 @@ impl<'a> Risks<'a> {
         value.contains(&|part| part.call_can_fail() && !self.is_mean(part))
     }
 
+    fn overflows(&self, value: &Expr) -> bool {
+        matches!(value, Expr::Column(column) if self.aggregates.get(column).is_some_and(|(it, _)| can_overflow(it)))
+    }
+
     /// Whether it divides by a count that is not 0 unless the dividend is NULL, as `avg` does.
     fn is_mean(&self, value: &Expr) -> bool {
         let Expr::Call { function: Function::Divide, args, .. } = value else { return false };
@@ -132,7 +137,9 @@ impl<'a> Risks<'a> {
             Plan::Extend { input, column, value } if !is_inside(column) => {
                 (input, replaced(&|it| (*it == Expr::from(*column)).then(|| value.clone())))
             }
-            Plan::Aggregate { input, keys, aggregates, .. } if !values.iter().any(Expr::can_fail) => {
+            Plan::Aggregate { input, keys, aggregates, .. }
+                if !values.iter().any(|it| it.can_fail() || self.overflows(it)) =>
+            {
                 let argument =
                     |it: &Expr| aggregates.iter().find(|own| *it == own.0.into()).map(|own| own.1.argument.clone());
                 let arguments: Vec<_> = replaced(&argument);

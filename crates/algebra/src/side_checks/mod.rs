@@ -46,8 +46,10 @@ pub struct WholeParts {
     pub holders: Columns,
     /// The marks of the joins that hold the checks of a correlated subquery. Each has the columns of its answer, if that may go unread.
     pub per_row: BTreeMap<Column, Vec<Column>>,
-    /// Whether some `LIMIT` has no `ORDER BY`. A sort below a limit may then be one that only we make.
-    pub has_unsorted_limit: bool,
+    /// The first key of each sort that only we make, below a `LIMIT` that has no `ORDER BY`.
+    pub unasked_sorts: Columns,
+    /// The written keys of each sort whose order does not show, by the first. A capture drops such a sort.
+    pub idle_sorts: BTreeMap<Column, Vec<Column>>,
 }
 
 /// In which tries a check runs. This is the value of an idle column on its top, and no text of a user's has a NUL.

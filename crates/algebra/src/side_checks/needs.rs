@@ -79,7 +79,7 @@ impl Conditions {
     }
 
     /// Those that read no other columns. A key that is NULL finds no partner, so the first of a class is to equal itself too.
-    fn on(&self, known: &Columns) -> Vec<Expr> {
+    pub fn on(&self, known: &Columns) -> Vec<Expr> {
         let is_known = |it: &&Expr| it.columns().is_subset(known);
         let mut conditions = Vec::from_iter(self.others.iter().filter(is_known).cloned());
         for class in &self.classes {

@@ -11,7 +11,8 @@ use exact::{Column, Columns, Expr, Fold, Function, Result, Value};
 use super::least_work::check_of;
 use super::needs::{Conditions, conjuncts};
 use super::tests_and_limits::{
-    Test, if_every_row_fails, if_fails, if_fewer, if_nothing_matches, is_total, passing_over_failures,
+    Test, folds_all_its_peers, if_every_row_fails, if_fails, if_fewer, if_nothing_matches, is_total,
+    passing_over_failures, reach_of,
 };
 use super::{Unnesting, WholeParts, per_row};
 use crate::gate::{is_gate, is_subquery};
@@ -35,7 +36,11 @@ fn has_failing_test(node: &Plan) -> bool {
 }
 
 pub(super) fn parts(plan: &Plan, whole: &WholeParts, binder: &mut dyn Unnesting) -> Result<Vec<Part>> {
-    if whole.outputs.is_empty() && whole.per_row.is_empty() && !plan.contains(&has_failing_test) {
+    if whole.outputs.is_empty()
+        && whole.per_row.is_empty()
+        && whole.idle_sorts.is_empty()
+        && !plan.contains(&has_failing_test)
+    {
         return Ok(vec![]);
     }
     let mut search = Search { whole, binder, read: plan.columns().into_iter().collect(), parts: vec![] };
@@ -60,7 +65,7 @@ struct Demand<'p> {
     extent: Extent,
     /// The extent holds only if these have a row, since a limit or a search for a match could end sooner.
     unless_cut_short: Vec<Plan>,
-    /// The count of a limit that stops its input.
+    /// The most rows that a limit pulls.
     rows_max: Option<Expr>,
     is_in_a_subquery: bool,
     /// Whether some operator above may stop early.
@@ -393,6 +398,8 @@ impl<'w> Search<'w> {
                 }
                 return Ok(());
             }
+            // It is one row, for which nothing is read.
+            Plan::Aggregate { keys, aggregates, .. } if keys.is_empty() && aggregates.is_empty() => return Ok(()),
             Plan::Aggregate { keys, aggregates, .. } => {
                 let read = Vec::from_iter(aggregates.iter().filter(|(column, _)| self.read.contains(column)));
                 self.read.extend(keys.iter().copied().chain(read.iter().flat_map(|(_, it)| it.argument.columns())));
@@ -414,27 +421,48 @@ impl<'w> Search<'w> {
                 return self.block(&inputs[0], demand);
             }
             Plan::Limit { count: Expr::Literal(Value::Null, _), .. } => {}
-            Plan::Limit { input, count, .. } => {
+            Plan::Limit { input, offset, count } => {
                 let is_zero = Expr::call(Function::Same, vec![count.clone(), Expr::integer(0)])?;
                 demand.conditions.extend(conjuncts(Expr::call(Function::Not, vec![is_zero])?.simplify()?));
                 demand.is_under_a_limit = true;
+                let reach = reach_of(offset, count)?;
                 match &**input {
-                    Plan::Sort { keys, .. } if !self.whole.has_unsorted_limit => {
+                    Plan::Sort { keys, .. } if !self.whole.unasked_sorts.contains(&keys[0].column) => {
                         demand.start_over(Extent::Sorted(keys[0].column.into()))
                     }
-                    Plan::Sort { input, .. } => demand.unless_cut_short.push(if_fewer(input, count)?),
+                    Plan::Sort { input, .. } => demand.unless_cut_short.push(if_fewer(input, &reach)?),
                     _ => {
-                        demand.unless_cut_short.push(if_fewer(input, count)?);
-                        demand.rows_max = Some(count.clone());
+                        demand.unless_cut_short.push(if_fewer(input, &reach)?);
+                        demand.rows_max = Some(reach);
                     }
                 }
             }
+            Plan::Sort { input, keys } => {
+                plan.add_reads(&mut self.read);
+                if let Some(written) = self.whole.idle_sorts.get(&keys[0].column).filter(|_| !demand.is_in_a_subquery) {
+                    // PostgreSQL tests the conditions on its rows first.
+                    let conditions = Conditions::of(&demand.conditions).on(&input.columns().into_iter().collect());
+                    let sorted = input.clone().without_checks_for_outer_rows(self.whole).filter(conditions);
+                    let own = Vec::from_iter(keys.iter().map(|key| key.column).filter(|key| written.contains(key)));
+                    self.note(check_of(&sorted, &own)?, &demand, false);
+                }
+            }
             Plan::Window { window, .. } => {
+                let read = window.calls.iter().filter(|(column, _)| self.read.contains(column));
+                let first_key = window.partition.first().or(window.order.first().map(|key| &key.column));
+                let before_its_first_row = read.clone().find_map(|(_, call)| match first_key {
+                    Some(key) => (!self.whole.unasked_sorts.contains(key)).then(|| Extent::Sorted((*key).into())),
+                    None => folds_all_its_peers(call).then_some(Extent::All),
+                });
                 plan.add_reads(&mut self.read);
                 // A condition on a row's number ends the run.
                 let is_tested = |column: &Column| demand.conditions.iter().any(|it| it.columns().contains(column));
                 if window.partition.is_empty() && plan.defines().iter().any(is_tested) {
                     demand.stop_early();
+                }
+                let may_end_early = demand.extent == Extent::First || !demand.unless_cut_short.is_empty();
+                if let Some(extent) = before_its_first_row.filter(|_| may_end_early && !demand.is_in_a_subquery) {
+                    demand.start_over(extent);
                 }
             }
             _ => plan.add_reads(&mut self.read),

@@ -1,6 +1,8 @@
 //! One-time tests, searches for a match and limits, as plans that tell how far PostgreSQL gets.
 
-use exact::{Aggregate, Columns, Expr, Function, Result, Type};
+use exact::{
+    Aggregate, Columns, Expr, FrameBound, FrameUnit, Function, Result, Type, Value, WindowCall, WindowFunction,
+};
 
 use crate::gate::{is_gate, is_subquery};
 use crate::one_time::length_of_test;
@@ -107,6 +109,26 @@ pub(super) fn if_nothing_matches(join: &Plan) -> Option<Plan> {
     let own = Columns::from_iter(right.columns());
     let is_made_once = kind.is_existence_test() && !is_gate(join) && on.iter().all(|it| it.columns().is_subset(&own));
     is_made_once.then(|| Plan::unit().join(JoinKind::Anti, with_gates_over_one_row(right), on.clone()))
+}
+
+/// The most rows that a limit pulls.
+pub(super) fn reach_of(offset: &Expr, count: &Expr) -> Result<Expr> {
+    use Function::{Add, Greatest, Least, Subtract};
+    if offset.literal() == Some(&Value::Null) {
+        return Ok(count.clone());
+    }
+    let skipped = Expr::call(Greatest, vec![offset.clone(), Expr::integer(0)])?;
+    let room = Expr::call(Subtract, vec![Expr::Literal(Value::Int(i64::MAX), Type::Int8), skipped.clone()])?;
+    Expr::call(Add, vec![Expr::call(Least, vec![count.clone(), room])?, skipped])?.simplify()
+}
+
+/// Whether the call has no result before it has seen the last peer of its row.
+pub(super) fn folds_all_its_peers(call: &WindowCall) -> bool {
+    let reaches_the_last = match call.frame.end {
+        FrameBound::CurrentRow => call.frame.unit != FrameUnit::Rows,
+        ref end => *end == FrameBound::Unbounded,
+    };
+    reaches_the_last && matches!(call.function, WindowFunction::Fold(_) | WindowFunction::StringAgg)
 }
 
 /// A plan with a row if a limit of this `count` gets to the end of these rows.

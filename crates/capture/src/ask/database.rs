@@ -486,7 +486,7 @@ impl<S: Subqueries> Earlier<'_, S> {
         let database = Some(self.database).filter(|it| !it.call.user.reads_all() && !step.is_insert())?;
         let (table, (found, capture)) = database.captured_name(table).zip(database.captured)?;
         let is_read_again = step.relations().iter().any(|name| database.captured_name(name) == Some(table));
-        let is_finer = crate::exposure::first_without_by(&capture.declaration, table, reads.to_vec()).is_some();
+        let is_finer = crate::exposure::first_too_fine(&capture.declaration, table, reads.to_vec()).is_some();
         let is_admitted = capture.admission(database.call, &found.entry, &database.scenario).boxed().await.is_ok();
         (is_admitted && !is_read_again && !is_finer).then(|| Database { being_joined: Some(table), ..database.clone() })
     }

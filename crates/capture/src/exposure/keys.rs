@@ -17,10 +17,11 @@ pub(super) struct Link<'a> {
     pub is_equality: bool,
 }
 
-/// All equalities, and all other tests that have two tables in them.
+/// All equalities, all other tests that have two tables in them, and the same for whatever is equal to their columns.
 pub(super) fn links(query: &Plan) -> BTreeSet<Link<'_>> {
     let mut search = Search::default();
     search.take_in(query);
+    search.close();
     search.links
 }
 
@@ -110,6 +111,25 @@ impl<'a> Search<'a> {
         for key in keys {
             for (a, b) in self.origins_of(*key).iter().tuple_combinations().filter(|(a, b)| a.0 != b.0) {
                 self.link(*a, *b, true);
+            }
+        }
+    }
+
+    /// Adds what follows from the equalities: two keys that each equal a third are paired as well.
+    fn close(&mut self) {
+        let direct = Vec::from_iter(self.links.iter().map(|link| (link.own, link.other, link.is_equality)));
+        let partners = direct.iter().filter(|link| link.2).map(|link| (link.0, link.1)).into_group_map();
+        let equals = |column: TableColumn<'a>| {
+            let (mut found, mut open) = (BTreeSet::from([column]), vec![column]);
+            while let Some(next) = open.pop() {
+                open.extend(partners.get(&next).into_iter().flatten().filter(|partner| found.insert(**partner)));
+            }
+            found
+        };
+        let classes = direct.iter().map(|(own, other, is_equality)| (equals(*own), equals(*other), *is_equality));
+        for (own, other, is_equality) in BTreeSet::from_iter(classes) {
+            for (a, b) in own.iter().cartesian_product(&other).filter(|(a, b)| a.0 != b.0) {
+                self.link(*a, *b, is_equality);
             }
         }
     }

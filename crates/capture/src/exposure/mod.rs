@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use exact::{Code, Error, Expr, Function, Result};
 use itertools::Itertools;
-use language::{Action, Change, CreateCapture, Declaration, Domain, Edit, Named, quote, quote_relation};
+use language::{Action, Change, Class, CreateCapture, Declaration, Domain, Edit, Named, quote, quote_relation};
 use statement::Call;
 use tables::Entry;
 
@@ -37,7 +37,7 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
             }
             _ => denied,
         };
-        if let Some(column) = first_without_by(declaration, &change.table, picked_by(change, &links))
+        if let Some(column) = first_too_fine(declaration, &change.table, picked_by(change, &links))
             && let Err(denied) = call.check_shows_rows(entry, &change.table).await
         {
             let hint = format!(
@@ -95,17 +95,35 @@ pub(crate) fn names_change(entry: &Entry, declaration: &Declaration, table: &str
     Ok(is_allowed && !definition_of(entry)?.allows_only_wholesale(table, named))
 }
 
-/// The first of the table's columns at these positions that no `BY` names.
+/// The first of the table's columns at these positions that no `BY` names for all rows.
 pub(crate) fn first_without_by<'a>(
     declaration: &'a Declaration,
     table: &str,
     positions: Vec<usize>,
 ) -> Option<&'a str> {
     let name = |position: usize| declaration.tables[table].columns[position].name.as_str();
-    let classes = || declaration.classes.iter().filter(|class| class.table == table);
+    let classes = || declaration.classes.iter().filter(|class| class.table == table && class.scope.is_none());
     let is_named =
         |position: &usize| classes().any(|class| class.by.contains(position) && class.is_by(name(*position)));
     positions.into_iter().find(|position| !is_named(position)).map(name)
+}
+
+/// The same for what an admitted statement picks its rows by. The `BY` of a line with a scope counts if the statement is held to
+/// that scope, as it is when all lines that could admit it name the column.
+pub(crate) fn first_too_fine<'a>(
+    declaration: &'a Declaration,
+    table: &str,
+    mut positions: Vec<usize>,
+) -> Option<&'a str> {
+    positions.retain(|position| {
+        let name = &declaration.tables[table].columns[*position].name;
+        let lines = declaration.classes.iter().filter(|class| class.table == table && !class.is_combination);
+        let may_read = |class: &&Class| {
+            class.action != Action::Insert && (class.by.contains(position) || class.settable().contains(position))
+        };
+        lines.filter(may_read).map(|class| class.is_by(name)).all_equal_value() != Ok(true)
+    });
+    first_without_by(declaration, table, positions)
 }
 
 /// The positions of the columns by which a change tells rows apart.

@@ -272,6 +272,14 @@ impl Binder<'_> {
             grouping.keys.iter_mut().chain(aggregates.arguments_mut()),
         )?;
         let ungrouped = plan.columns();
+        if !has_several_sets {
+            // PostgreSQL tests each row for what needs no aggregate, which shows if that tells equal keys apart.
+            let is_of_rows = |condition: &&Expr| {
+                condition.columns().iter().all(|column| ungrouped.contains(column))
+                    && written.iter().any(|key| key.ty().has_synonyms() && condition.tells_synonyms_apart(key))
+            };
+            plan = plan.filter(having.iter().filter(is_of_rows).cloned().collect());
+        }
         let (plan, representatives) = self.builder.group(plan, grouping, aggregates, bit_masks)?;
         if let Some(peers) = self.switches.peers() {
             peers.note_keys(&representatives, &written);

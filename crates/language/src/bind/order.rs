@@ -274,11 +274,17 @@ impl Binder<'_> {
                 self.switches.note_ties(tail.position, width);
             }
         }
-        if !keys.is_empty() {
+        if let Some(first) = keys.first().map(|key| key.column) {
+            let (whole, tie_breakers) = (&mut self.builder.whole, &self.builder.tie_breakers);
+            if tail.order.is_empty() && tail.count.is_some() {
+                whole.unasked_sorts.insert(first);
+            } else if !tail.order.is_empty() && !tail.limits() && tail.consumer == Consumer::Query && plan.can_fail() {
+                let written = keys.iter().map(|key| key.column).filter(|key| !tie_breakers.contains(key));
+                whole.idle_sorts.insert(first, written.collect());
+            }
             plan = Plan::Sort { input: Box::new(plan), keys: keys.into_iter().unique_by(|key| key.column).collect() };
         }
         if tail.limits() {
-            self.builder.whole.has_unsorted_limit |= tail.order.is_empty() && tail.count.is_some();
             plan = Plan::Limit { input: Box::new(plan), offset, count };
         }
         Ok(plan.keep(columns[..width].to_vec()))

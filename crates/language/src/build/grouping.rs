@@ -17,7 +17,8 @@ use algebra::{JoinKind, Plan};
 use exact::{Aggregate, Code, Column, Error, Expr, Fold, Function, Members, Result, Type, Value, WindowCall};
 
 use super::PlanBuilder;
-use super::expr::{any_value, boolean_call};
+use super::expr::{any_value, boolean_call, is_null};
+use super::synonyms::with_values;
 use super::window::{OrderItem, WindowKeys, Windows};
 
 /// The aggregates of one query.
@@ -117,7 +118,28 @@ impl PlanBuilder {
         by_set: BySet,
     ) -> Result<(Plan, Vec<Column>)> {
         let GroupingSets { keys, sets, .. } = grouping;
-        let keys = self.materialize(&mut plan, keys);
+        let mut keys = self.materialize(&mut plan, keys);
+        if sets.len() == 1 && aggregates.ordered_sets.is_empty() {
+            return self.group_by_columns(plan, keys, sets, aggregates, by_set);
+        }
+        let (values, shown) = self.spell_ahead(&mut plan, &mut keys, &mut aggregates.folds);
+        let (groups, mut keys) = self.group_by_columns(plan, keys, sets, aggregates, by_set)?;
+        let mut groups = with_values(groups, values);
+        for (key, shown) in keys.iter_mut().zip(shown).filter_map(|(key, shown)| Some((key, shown?))) {
+            let args = vec![is_null((*key).into()), Expr::null(key.ty), shown.into()];
+            *key = self.compute(&mut groups, Expr::call(Function::Case, args)?);
+        }
+        Ok((groups, keys))
+    }
+
+    fn group_by_columns(
+        &mut self,
+        mut plan: Plan,
+        keys: Vec<Column>,
+        sets: Vec<BTreeSet<usize>>,
+        mut aggregates: Aggregates,
+        by_set: BySet,
+    ) -> Result<(Plan, Vec<Column>)> {
         if sets.len() == 1 {
             aggregates.ordered_sets.partition_by(&keys);
             let rows = self.windows(plan, aggregates.ordered_sets, &[])?;

@@ -112,6 +112,7 @@ fn expose_order(plan: &mut Plan, is_limited: bool, twins: Twins, builder: &mut P
         Plan::Sort { keys, .. } if is_limited => keys.clone(),
         Plan::Sort { input, keys } => {
             let keys = std::mem::take(keys);
+            builder.whole.idle_sorts.retain(|first, _| keys.first().is_none_or(|key| key.column != *first));
             *plan = input.take();
             keys
         }

@@ -175,6 +175,13 @@ impl PlanBuilder {
                 let name = |column: &Column| *renamed.get(column).unwrap_or(column);
                 self.domains.insert(copied, copies.iter().map(|(outer, copy)| (name(outer), name(copy))).collect());
             }
+            if self.whole.unasked_sorts.contains(&original) {
+                self.whole.unasked_sorts.insert(copied);
+            }
+            if let Some(keys) = self.whole.idle_sorts.get(&original) {
+                let keys = keys.iter().filter_map(|key| renamed.get(key).copied()).collect();
+                self.whole.idle_sorts.insert(copied, keys);
+            }
             if self.whole.holders.contains(&original) {
                 self.whole.holders.insert(copied);
             }
@@ -227,7 +234,7 @@ impl PlanBuilder {
 
     /// Notes that PostgreSQL computes these outputs of the rows whole, if they can fail.
     pub fn note_whole(&mut self, rows: &Plan, mark: Column, outputs: Vec<Column>) {
-        if rows.can_fail() {
+        if rows.can_fail() || rows.can_overflow() {
             self.whole.outputs.insert(mark, outputs);
         }
     }
@@ -236,6 +243,7 @@ impl PlanBuilder {
     pub fn with_side_checks(&mut self, plan: Plan, is_captured: bool) -> Result<Plan> {
         let mut whole = self.whole.clone();
         whole.outputs.retain(|mark, _| self.is_materialised(*mark));
+        whole.idle_sorts.retain(|_, _| is_captured);
         plan.with_side_checks(&whole, self, is_captured)
     }
 

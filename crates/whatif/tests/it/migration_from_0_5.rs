@@ -1,4 +1,4 @@
-//! The folders and backups of format 3 that `scripts/freeze-format` has saved. All their captures are sound.
+//! The folders and backups of format 3 that `scripts/freeze-format` has saved. All their captures but one are sound.
 
 use anyhow::Result;
 use bench::Service;
@@ -8,11 +8,13 @@ use crate::formats::tar;
 use crate::migration::{Archived, formats};
 use crate::migration_from_0_4::{check_is_built_on, depot_of, is_in_doubt, lay_lake, restored, scalar};
 
-/// Every answer is the released program's, and no capture is in doubt.
+/// Every answer is the released program's, and the only capture in doubt is one whose terms lack the order of equal values.
 fn check_whole(service: &Service) -> Result<()> {
     (0..service.node_count()).try_for_each(|node| await_health(service, node))?;
     bench::golden::run(service, &formats().join("shapes.slt"))?;
     let client = &mut service.connect(service.node_count() - 1)?;
+    let doubted = client.execute("SELECT name FROM whatif.captures WHERE reason LIKE 'in doubt%'")?.golden_rows();
+    assert_eq!(doubted, [["shapes.equal_numbers"]]);
     client.execute("DROP SCHEMA shapes CASCADE")?;
     bench::golden::run(service, &formats().join("depot.slt"))?;
     for capture in client.execute("SELECT name FROM whatif.captures")?.golden_rows().concat() {

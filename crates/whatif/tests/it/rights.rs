@@ -785,3 +785,40 @@ fn another_role_does_not_change_the_password_of_whoever_signed_in() {
         connection.execute(&format!("SET ROLE {name}; {change}")).unwrap();
     }
 }
+
+#[test]
+fn the_by_of_a_line_with_a_scope_picks_no_row_outside_it() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    let scoped = "UPDATE customers SET spent BY (region); UPDATE customers SET spent BY (id) WHERE region = 'west'";
+    for beside in ["", "ALL;", "UPDATE customers SET spent;", "UPDATE customers SET spent, id BY (region);"] {
+        let capture =
+            format!("CREATE OR REPLACE CAPTURE c AS SELECT sum(spent) FROM customers ALLOW ({beside} {scoped})");
+        admin.execute(&format!("{capture}; GRANT SELECT ON c TO ann")).unwrap();
+        assert_denied(&mut ann, &["WHAT IF (UPDATE customers SET spent = 0 WHERE id <> 1) TABLE c"]);
+        if beside.is_empty() {
+            let inside = "WHAT IF (UPDATE customers SET spent = 5 WHERE region = 'west' AND id = 3) TABLE c";
+            assert_eq!(value(&mut ann, inside), "35.00");
+        }
+    }
+}
+
+#[test]
+fn all_lets_nobody_choose_a_key_that_reaches_hidden_rows_through_other_tables() {
+    let Company { mut admin, mut ann, service: _service, .. } = company(1);
+    for table in ["accounts", "offers", "leads"] {
+        admin
+            .execute(&format!("CREATE TABLE {table} AS SELECT id FROM customers; GRANT SELECT ON {table} TO ann"))
+            .unwrap();
+    }
+    for condition in ["a.id = c.id", "a.id <= c.id"] {
+        let from = format!(
+            "accounts a JOIN customers c ON {condition} JOIN offers o ON o.id = a.id JOIN leads l ON l.id = o.id"
+        );
+        let capture = format!("CREATE OR REPLACE CAPTURE c AS SELECT sum(spent) FROM {from} ALLOW (ALL)");
+        admin.execute(&format!("{capture}; GRANT SELECT ON c TO ann")).unwrap();
+        assert_denied(
+            &mut ann,
+            &["WHAT IF (UPDATE offers SET id = 2) TABLE c", "WHAT IF (INSERT INTO leads VALUES (2)) TABLE c"],
+        );
+    }
+}
