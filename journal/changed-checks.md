@@ -199,3 +199,11 @@ No second reader has seen these yet.
 | `recover_overlooks_what_nodes_have_seen`, `restore_drill_takes_the_originals_rows`, `small_full_disks_never_start_again`, `folders_do_not_start_at_new_addresses` | Each gives `cluster recover` after it has restarted all three nodes. |
 | `giving_a_side_up_loses_files_that_it_had_replaced`, and the two scripts that run it | A purge on the cut side may give `WI004`. The verdict on the table is as before. |
 | `health_counts_a_rotten_copy` | Its nodes have a period of 10 s. With the default of seven days it would still show. |
+
+## The order of equal values in older captures
+
+No second reader has seen this yet.
+
+| Check | Change |
+|---|---|
+| `migration_from_0_5`, `formats/shapes.slt` | They demanded that no capture of 0.5 is in doubt, and [one has to be](bugs/upgrade_changes_a_right_scenario_over_sorted_rows.md). Now exactly that one must be, its terms must refuse, and its rerun must give 0.5's rows. |

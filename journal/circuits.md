@@ -1,0 +1,53 @@
+# Circuits
+
+## The problem
+
+On 102 scenarios of six businesses, at five million rows and on one core, 0.5 gained a median of 29 times over a rerun by DuckDB, and a tenth of them under 3.2.
+The slow ones spent half their time finding the same groups, joins and orders again. Loops written by hand gave the same answers in 0.1 to 16 ms, so no quicker kernel could have helped.
+
+A circuit finds that structure once. This page is about the crate. Its place in the service has a page of its own.
+
+## The design that was planned, and the one that was built
+
+The plan had a compiler of its own, from a residual to *programs* over strips of 64 rows, with a plain twin and a kernel's twin, sorted copies of the terms, and an index from each key to its strips.
+That is a second executor beside `term_executor`: every join kind, the doubts of floats, dimensions and runs would have been written twice, and the second would have begun slower than the first is after three rounds of tuning.
+
+| Planned | Built | Why |
+|---|---|---|
+| Programs, with two twins | A pass is a small plan that `term_executor` runs over frames | Kept numbers fit its frames as they are: a join's partners are a dimension, and a group's number is a stored column. |
+| `wire` reads no rows | It builds as it cuts | Whether a join has one partner, is a search, or has too many groups to keep shows only in the rows. |
+| A leaf is a sorted copy | Up to two million terms are copied into one table, and more are lent | Each segment costs a fixed time in every run, which ruled small levels. A copy of a large one would double its memory. |
+| An index from keys to strips | The stored partners are sieved | It needs no memory, and a sieve of packed codes is cheap beside the run that follows. It does grow with the terms. |
+| Every table keeps its rows | A window or an aggregate with a row for nearly every term is run *by units* | See below. |
+
+The price is the fixed cost of a run, which prunes a plan, makes its frames and compiles a kernel. A scenario pays it about three times for each node that changes.
+
+## What each step gained
+
+`replay`, on committed levels at five million rows, with other work on the machine. So these are no figures from the wire, and 0.5's include its request and its levels on demand. In ms:
+
+| Scenario | 0.5 | First version | With the steps below | The step that did it |
+|---|--:|--:|--:|---|
+| `one_outlet_pays_more` | 57 | 33 | 14 | copied leaves, and patches that are not spread over whole columns until a reader wants that |
+| `the_spring_cut` | 57 | 26 | 14 | the same |
+| `one_farm_gets_time` | 56 | 3.7 | 2.4 | |
+| `one_price`, on a bill | 154 | 9 | 4.6 | |
+| The same under a wide `ALLOW` | 298 | 64 | 7.9 | a large right side is first cut down to the partners of the marked rows |
+| `dearer_diesel` | 1,298 | 893 | 13 | a search keeps its pairs |
+| `call_the_vet_sooner` | 1,258 | 131 | 78 | |
+| `one_very_long_call` | 7.9 | 14.5 | 0.5 | |
+| `over_the_bundle` | | 456, in 591 MiB | 72, in 9 MiB | units |
+
+The steps were made together, and the last column is what the profiles showed. None was timed alone.
+
+## Wrong guesses
+
+- **That every operator's rows can be kept.** A running total over calls has a row for each call. Its circuit took 591 MiB, and the patch of so large a table cost more than to compute the touched customers again.
+  Where the terms lie in runs by a key that no partition spans, only what comes out above the window is kept, and a touched customer is run whole.
+- **That subtracting and adding is always the way to patch a sum.** It runs each marked row twice, and needs counts beside the sum. If the touched groups have few other rows, to run those once is cheaper. `groups` prices three ways.
+- **That a link is a matter of keys.** Under dates of validity the keys leave several candidates and the dates one. Such a link now stands for all conditions, for as long as a scenario leaves those alone.
+
+## How it is checked
+
+`tests/circuits` draws open plans, segments with masks, and scenarios, and holds each answer and error to the filled plan's. It shrinks the thresholds at random, so that small tables take the ways of large ones.
+`work.rs` counts the rows that are computed again, since a circuit that gave up on every node would pass the first test.
