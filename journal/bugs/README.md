@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1152 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1159 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -214,6 +214,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1152 are mended
 | [A `what_if()` in a statement took the input of a sweep further in](call_in_a_statement_takes_an_inner_sweeps_input.md) |  |
 | [A write to a temporary table that was cancelled or timed out had taken effect](cancelled_temporary_write_takes_effect.md) | A cancel that comes so late waits for that call to the catalog, and the statement succeeds. |
 | [A capture was not `stale` after its view was replaced](capture_is_not_stale_after_its_view_is_replaced.md) | Listing a capture over views parses its definition. One is also stale once its view is dropped or renamed, and one of 0.4 once a table beneath it is renamed. |
+| [A scenario gives rows where its rerun fails in the key of an inner sort](capture_skips_the_key_of_an_inner_sort.md) | Terms for the key's divisor. An older capture gets the check at its next refresh. |
 | [A capture with a `*` and no view was listed as stale after a new column](capture_without_a_view_stays_stale_after_a_new_column.md) |  |
 | [A capture that version 0.2 made with wrong terms gave wrong answers until it was refreshed](captures_of_0_2_keep_wrong_terms.md) | One more binding for each capture on each node. A capture in doubt is as slow as its query until it is refreshed, and is refused if its tables are gone, under `undeclared = 'refuse'`, if its columns would now have other types, and by `SHOW POLYNOMIAL`. The doubt may be needless: the new plan may give the same rows, and most floats were printed rightly. Of 33 common shapes of query that 0.2 captured, one was in doubt, with `lag` and `lead` over two windows. A float that is cast to text has to stay in doubt, since only its value tells whether 0.2 printed it rightly. Other casts to text are trusted, and so is TPC-H Q15 as `whatif-bench tpch` captures it. For an `IN` behind a guard see `unguarded_capture_of_0_2_is_refused`. Rows that 0.2 read wrongly (`footer_cache_confuses_files`, `resumed_read_doubles_rows`) leave no mark, and a text that no longer binds keeps its stored plan. |
 | [A key of grouping sets and its cast were one key](cast_makes_no_key_of_its_own.md) | `s::text` beside `s` is also refused where `s` is not known to be a `text`, as in an older table or a capture. |
@@ -365,6 +366,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1152 are mended
 | [A name of over 63 bytes was not truncated](long_names_are_not_truncated.md) | A statement that has a long name goes through the list of all relations. A name inside a bound parameter of `what_if` is not truncated, and has to be written as it is stored. |
 | [A point that is an error by itself was answered in a sweep of eight points or more](long_sweep_hides_an_error.md) | A sweep in one plan binds its statements once for each point. |
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | What can fail is computed once more, unless the answer computes all of it. |
+| [A materialised query's error is missed under an offset, ties or a window, and raised under an empty total](materialized_query_is_unchecked_under_offset_ties_or_a_window.md) | A materialised query with a sum of intervals or floats is computed once more if the answer does not compute it all. That check has no gate, so a sum that does overflow fails even if the query is joined to no rows. |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | A capture keeps terms for a check that its classes reach. |
 | [A merge of small segments could take two that were no neighbours](merge_finds_a_run_around_another.md) |  |
 | [`MERGE` took away a key that `RESTRICT` protects](merge_ignores_restrict.md) | Under `RESTRICT`, a query for each edit, and a second pass over the lots. |
@@ -478,6 +480,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1152 are mended
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
 | [A few conjuncts of a change were tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) |  |
 | [A role named `"10"` takes the administrator's place in `has_table_privilege`](role_named_10_takes_the_administrators_place_in_the_catalog.md) |  |
+| [Over sorted rows, some groups show another of equal values than PostgreSQL](rollup_and_ordered_aggregates_lose_the_order_of_equal_values.md) | Only such groups over ordered rows fold texts. |
 | [After columns were renamed and another dropped, a scenario changed the wrong column](scenario_changes_the_wrong_column_after_renames.md) | `Version` has a new field, `renames`, which 0.2 ignores and loses. Renames that 0.2 made cannot be followed past a dropped or retyped column. |
 | [With a named scenario first in search_path, a capture answered with its baseline](scenario_in_search_path_gives_the_baseline.md) | One look-up for each schema in a path other than the default. |
 | [A named scenario was not listed among the schemas](scenario_is_not_among_the_schemas.md) |  |
@@ -528,6 +531,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1152 are mended
 | [A statement that begins just as a `RESTORE` commits has the old time zones](statement_that_meets_a_restore_has_the_old_time_zones.md) | A look into memory for each name. |
 | [A statement's error is lost beside a sweep that has no points](statements_error_is_lost_beside_a_sweep_without_points.md) | A sweep without points fails on a faulty scenario also where it stands alone. |
 | [A statement's question computed in a column's type of today](statements_question_computes_in_todays_type.md) |  |
+| [Beside a percentile, `string_agg` over sorted rows takes the percentile's order](string_agg_takes_the_order_of_a_percentile.md) | None. An older capture of this shape keeps its order until its next refresh, since any order of peers passes for the same plan. |
 | [A subquery inside FROM failed on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | Only in a second try, which tests those conditions twice. |
 | [A key that holds another key's subquery was NULL in its own subtotals](subquery_key_inside_another_key.md) | A capture that was made of such a query before has to be refreshed. [Rarer forms still differ](key_that_is_shown_twice_has_other_subtotals.md). |
 | [A key with a subquery that two grouping sets list was NULL in one](subquery_key_listed_twice.md) | A capture that was made of such a query before has to be refreshed. |
@@ -577,6 +581,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1152 are mended
 | [The files of a failed Databricks job were loaded](uncommitted_databricks_files_are_loaded.md) |  |
 | [A capture that a purge could not refresh forgets that its table was renamed](unpurged_capture_forgets_a_rename.md) | A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. On five busy nodes with four dropped tables, the median went from 0.8 to 2 ms, and with 950 tables from 1–3 to 6–16 ms, or 20 during commits. With two nodes paused just after a large commit, a first answer took 1.1 s in place of under 10 ms. |
 | [A marker that could not be looked at was taken for absent](unreadable_marker_brings_replaced_rows_back.md) |  |
+| [The upgrade from 0.5 turns a right scenario over sorted rows into a wrong one](upgrade_changes_a_right_scenario_over_sorted_rows.md) | Those captures are rerun until their next refresh. |
 | [After the upgrade from 0.4, a view of a `COMPARE` shows the difference under the baseline's name](upgrade_from_0_4_shifts_a_compare_views_columns.md) |  |
 | [After the upgrade, a capture was rerun over a lake's pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder or a Delta table gets `WI001` too, until it is refreshed or accepted. |
 | [The upgrade from 0.4 shifts the columns of a `COMPARE` whose capture has a namesake in another schema](upgrade_shifts_a_compare_whose_capture_has_a_namesake.md) |  |
@@ -762,10 +767,12 @@ Each has a page: how it showed, its cause, its fix and its test. 1152 are mended
 | [Under `ALLOW (ALL)`, a user without the table reads a chosen customer's total, if the capture groups by customer](inserted_group_key_singles_out_a_customer.md) | Under `ALL`, such a user can no longer insert into that table or set such a key, until the owner adds a line for it. |
 | [A key that is compared with its own maximum or mean singles out a customer](key_compared_with_its_own_maximum_singles_out_a_customer.md) |  |
 | [A key that is shown only for large groups singles out a customer](key_shown_only_for_large_groups_singles_out_a_customer.md) |  |
+| [Under `ALL`, a grantee chooses a join's key if it reaches the hidden table through a third](key_through_a_third_table_picks_hidden_rows.md) | More such changes need a line that names them. To change a row of a readable table still picks the rows that it joins, as the manual says. |
 | [A kill can lose audit lines that wait for a stalled reader](kill_loses_queued_audit_lines.md) | After a kill some lines may come twice. They are still lost if the disk fails too, or the node never starts again. |
 | [A statement whose node was killed left no audit line](killed_node_leaves_no_audit_line.md) | About twice the lines in the log, and one more write to it before each statement. |
 | [A killed node lost the lines that were queued for its log's reader](killed_node_loses_lines_queued_for_a_pipe.md) | A reader that stalls stops statements once the pipe is full, which is usually at 64 KiB and no longer at 4 MiB. Where the log is no file, each statement waits for the log's thread once or twice; that was not timed. A kill can still lose a queued line of a statement's end, and those of what an administrator may do during a stall, which includes ending sessions. |
 | [A restore in lots could forget the purge that its backup fell into](large_restore_forgets_its_purge.md) |  |
+| [A line with a `WHERE` lets a grantee pick any row by its `BY`](limited_line_lends_its_by_to_all_rows.md) | Beside a wider line, the limited one no longer serves such a grantee even inside its scope. It gives no column to a constraint. |
 | [Any user of the machine could read the logs of `whatif cluster up`](local_clusters_logs_are_anybodys.md) | Whatever collects those logs as another user has to be given the right. |
 | [The audit line of a statement with many relations is longer than journald takes](long_audit_line_is_split_by_journald.md) | A search for a relation has to look at `names` too. |
 | [With a slow reader `unread.log` grows without bound, and the next process drops its unread lines](long_backlog_loses_its_unread_audit_lines.md) |  |

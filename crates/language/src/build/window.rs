@@ -167,7 +167,8 @@ impl PlanBuilder {
                 pending.calls.iter().map(|call| rows.call(call, order, &mut window)).collect::<Result<Vec<_>>>()?;
             if pending.depends_on_order_of_peers() {
                 // PostgreSQL sorts once for windows of which one has the other's keys and more.
-                let alike = windows.iter().map(|other| &other.keys).filter(|other| pending.keys.is_prefix_of(other));
+                let sorting = windows.iter().filter(|other| std::ptr::eq(*other, pending) || !other.sorts_by_itself());
+                let alike = sorting.map(|other| &other.keys).filter(|other| pending.keys.is_prefix_of(other));
                 let longest =
                     alike.max_by_key(|keys| keys.order.len()).expect("a window's keys are a prefix of themselves");
                 let arguments = window.calls.iter().flat_map(|(_, call)| &call.arguments).flat_map(Expr::columns);
@@ -209,6 +210,13 @@ impl PendingWindow {
         self.keys.partition.is_empty()
             && self.keys.order.is_empty()
             && self.calls.iter().any(|it| extreme_of(&it.call).is_some())
+    }
+
+    /// Whether it has only percentiles and modes, for which PostgreSQL sorts a copy of the values.
+    fn sorts_by_itself(&self) -> bool {
+        self.calls.iter().all(|it| {
+            matches!(it.call.function, WindowFunction::OrderedSet(set) if !matches!(set, OrderedSet::StringAgg { .. }))
+        })
     }
 
     fn depends_on_order_of_peers(&self) -> bool {

@@ -789,7 +789,8 @@ fn another_role_does_not_change_the_password_of_whoever_signed_in() {
 #[test]
 fn the_by_of_a_line_with_a_scope_picks_no_row_outside_it() {
     let Company { mut admin, mut ann, service: _service, .. } = company(1);
-    let scoped = "UPDATE customers SET spent BY (region); UPDATE customers SET spent BY (id) WHERE region = 'west'";
+    let scoped =
+        "UPDATE customers SET spent BY (region); UPDATE customers SET spent BY (id, region) WHERE region = 'west'";
     for beside in ["", "ALL;", "UPDATE customers SET spent;", "UPDATE customers SET spent, id BY (region);"] {
         let capture =
             format!("CREATE OR REPLACE CAPTURE c AS SELECT sum(spent) FROM customers ALLOW ({beside} {scoped})");
