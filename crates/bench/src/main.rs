@@ -119,6 +119,12 @@ struct FuzzFlags {
     // a change to those plans. See journal/axis.md.
     #[arg(long)]
     families: bool,
+    /// Give every query a WITH RECURSIVE. Off, so that a seed keeps its case.
+    #[arg(long)]
+    recursive: bool,
+    /// Let expressions call functions that are written in SQL. Off, so that a seed keeps its case.
+    #[arg(long)]
+    functions: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
@@ -325,8 +331,11 @@ fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
         generous,
         families,
         nested,
+        recursive,
+        functions,
     } = flags;
-    let shapes = fuzz::Shapes { outer_percent, with_changes, wide, bills, generous, families, nested };
+    let shapes =
+        fuzz::Shapes { outer_percent, with_changes, wide, bills, generous, families, nested, recursive, functions };
     let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, shapes };
     let report = fuzz::run(&options, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;

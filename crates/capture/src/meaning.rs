@@ -64,7 +64,9 @@ pub(crate) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
         return Ok(true);
     }
     let own = BTreeSet::from_iter(origin.tables.iter().map(|table| table.name.clone()));
-    if CreateCapture::parse(&origin.definition)?.relations().is_subset(&own) {
+    if CreateCapture::parse(&origin.definition)?.relations().is_subset(&own)
+        && language::FunctionCall::all_in(&origin.definition)?.is_empty()
+    {
         return Ok(true);
     }
     let comparing = async {

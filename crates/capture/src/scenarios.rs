@@ -170,7 +170,15 @@ async fn write_out(
             let limit = format!("{USES_MAX} uses of a name, or {} KiB", TEXT_BYTES_MAX >> 10);
             return Err(Error::new(Code::LIMIT_EXCEEDED, format!("the named scenarios come to more than {limit}")));
         }
-        let Some(name) = what_if.first_use() else { return what_if.check_size().map(|()| what_if) };
+        let Some(name) = what_if.first_use() else {
+            for place in what_if.calling_functions() {
+                let step = &what_if.steps()[place];
+                let written = Box::pin(transaction.write_out(&step.in_statement(), reader, used)).await;
+                let written = written.map_err(|error| Error { position: None, ..error })?;
+                what_if = what_if.with_step_written_out(place, &written.text)?;
+            }
+            return what_if.check_size().map(|()| what_if);
+        };
         if creating.is_some_and(|create| create.name.text == name.text) {
             let message = format!("scenario \"{}\" would be stacked on itself", name.text);
             return Err(Error::new(Code::new(b"42P19"), message).at(name.position));
@@ -184,7 +192,7 @@ async fn write_out(
         let mut written = what_if.with_first_use_written_out(text, text)?;
         if written.steps().iter().any(|step| step.is_joined) || !transaction.is_as_written(&found.entry, reader).await?
         {
-            let resolved = Box::pin(transaction.write_out_scenario(&found.entry, reader)).await;
+            let resolved = Box::pin(transaction.write_out_scenario(&found.entry, reader, used)).await;
             let resolved = resolved.map_err(|error| Error { position: Some(name.position), ..error })?;
             written = what_if.with_first_use_written_out(text, &resolved)?;
         }

@@ -97,6 +97,7 @@ impl Answer {
                     position: 1,
                     placeholders: 0,
                     may_have_long_names: false,
+                    calls_functions: false,
                     command,
                 }))
             }

@@ -79,6 +79,7 @@ impl AsStored {
 
     /// A text as it was before [`AsStored::around`] was applied to any of its items.
     pub fn plainly_in(text: &str) -> String {
+        let text = &crate::without_definitions(text.to_owned());
         let mut tokens = if text.contains(END) { raw_tokens(text).unwrap_or_default() } else { vec![] };
         tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
         let end = |at: usize| Some(tokens.get(at)?.span.end.column as u32);
@@ -217,16 +218,18 @@ impl VisitorMut for Speller {
 }
 
 impl Rewritten {
-    /// As [`Rewritten::new`], and with these calls as they were stored.
+    /// As [`Rewritten::new`], with these calls as they were stored, and with what functions' calls are [given](crate::FunctionCall::given).
     pub fn with_calls(
         original: &str,
         replacements: Vec<(Mention, String)>,
         calls: Vec<(CallSite, AsStored)>,
+        definitions: Vec<(u32, String)>,
     ) -> Rewritten {
         let mut parts = Vec::from_iter(replacements.into_iter().map(|(it, text)| (it.position()..it.end(), text)));
         for (CallSite { span, .. }, stored) in calls {
             parts.extend([(span.start..span.start, stored.start()), (span.end..span.end, END.to_owned())]);
         }
+        parts.extend(definitions.into_iter().map(|(position, text)| (position..position, text)));
         parts.sort_by_key(|(span, _)| (span.start, span.end));
         Rewritten::of_spans(original, parts)
     }

@@ -13,6 +13,7 @@ mod combination;
 mod constraint;
 mod declaration;
 mod external;
+mod function;
 mod limits;
 mod mention;
 mod name_list;
@@ -41,6 +42,10 @@ pub use bind::{
 pub use constraint::{CheckText, DropIndex, KeyKind, ReferenceOptions, WrittenConstraint, WrittenRule};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use external::{CreateExternalTable, StoredAs};
+pub use function::{
+    CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, function_name, is_built_in,
+    without_definitions,
+};
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{

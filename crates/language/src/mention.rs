@@ -50,6 +50,8 @@ pub enum Role {
     Created,
     /// It is to be made, as a capture.
     Captured,
+    /// It is no relation, but a function.
+    Called,
 }
 
 /// Gives the name to write in the place of a mention, if that is another.
@@ -111,7 +113,12 @@ impl Mention {
 
     /// Those of one statement, in the order written.
     pub fn all_in(statement: &str) -> Result<Vec<Mention>> {
-        crate::parse::mentions(statement)
+        crate::parse::mentions(statement, false)
+    }
+
+    /// The same with the names in its [calls](crate::FunctionCall).
+    pub fn with_calls_in(statement: &str) -> Result<Vec<Mention>> {
+        crate::parse::mentions(statement, true)
     }
 
     /// The same with those inside its questions in parentheses. Only these know of a `*` or a `NATURAL` beside them.

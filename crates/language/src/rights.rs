@@ -21,6 +21,7 @@ pub enum Privilege {
     Usage,
     /// In a schema.
     Create,
+    Execute,
 }
 
 impl Privilege {
@@ -32,6 +33,7 @@ impl Privilege {
             Kind::View | Kind::Capture => &[Select],
             Kind::Scenario => &[Usage],
             Kind::Schema => &[Usage, Create],
+            Kind::Function => &[Execute],
         }
     }
 }

@@ -22,6 +22,8 @@ pub struct Statement {
     pub placeholders: usize,
     /// False if it is sure to have no [long names](crate::long_names) that are yet to be truncated.
     pub may_have_long_names: bool,
+    /// Whether it has a [call](crate::FunctionCall) that is yet to be given a definition.
+    pub calls_functions: bool,
     pub command: Command,
 }
 
@@ -31,6 +33,7 @@ pub enum Command {
     CreateTable(CreateTable),
     CreateExternalTable(crate::CreateExternalTable),
     CreateView(CreateView),
+    CreateFunction(Box<crate::CreateFunction>),
     CreateSchema {
         name: Name,
         if_not_exists: bool,
@@ -147,6 +150,7 @@ pub enum Kind {
     Scenario,
     View,
     Schema,
+    Function,
 }
 
 impl fmt::Display for Kind {
@@ -157,6 +161,7 @@ impl fmt::Display for Kind {
             Kind::Scenario => "scenario",
             Kind::View => "view",
             Kind::Schema => "schema",
+            Kind::Function => "function",
         })
     }
 }
@@ -454,6 +459,7 @@ impl Statement {
             position: self.position + skipped,
             placeholders: self.placeholders,
             may_have_long_names: self.may_have_long_names,
+            calls_functions: self.calls_functions,
             command,
         }))
     }

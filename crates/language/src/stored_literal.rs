@@ -51,6 +51,7 @@ pub fn with_literals_as_stored(text: &str, written: Dates, reader: Dates) -> Str
 
 /// The text as it is shown: with plain strings in the place of the tagged ones.
 pub(crate) fn with_plain_literals(text: String) -> String {
+    let text = crate::without_definitions(text);
     if !text.contains(HEAD) {
         return text;
     }

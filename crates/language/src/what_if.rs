@@ -80,6 +80,26 @@ impl WhatIf {
         Ok(WhatIf(self.0[..place].iter().cloned().chain(moved).chain(self.0[place + 1..].iter().cloned()).collect()))
     }
 
+    /// The places of the statements that have [calls](crate::FunctionCall) without definitions.
+    pub fn calling_functions(&self) -> Vec<usize> {
+        let is_sent = |step: &Step| matches!(step.origin, Origin::Sent | Origin::Around);
+        (0..self.0.len())
+            .filter(|at| !is_sent(&self.0[*at]) && !crate::parse::calls_in(&self.0[*at].verb).is_empty())
+            .collect()
+    }
+
+    /// With the statement at this place meaning what its [`Step::in_statement`] has been written out to.
+    pub fn with_step_written_out(&self, place: usize, statement: &str) -> Result<WhatIf> {
+        let written = crate::Statement::parse(statement)?.command.what_if().cloned().flatten().unwrap_or_default();
+        let (Step { mut verb, is_joined, text, .. }, mut steps) = (Step::clone(&written.0[0]), self.0.to_vec());
+        if let (Verb::Insert(insert), Verb::Insert(old)) = (&mut verb, &steps[place].verb) {
+            insert.is_list_implied = old.is_list_implied;
+        }
+        let (id, resolved_text) = (crate::StepId::next(), Some(text));
+        steps[place] = Arc::new(Step { id, verb, is_joined, resolved_text, ..Step::clone(&steps[place]) });
+        Ok(WhatIf(steps.into()))
+    }
+
     /// With a last statement that gives the parameter `$input` the value of the input of that name, unless one of its
     /// own already sets it from that input.
     pub fn setting_parameter_to(&self, input: &Name) -> WhatIf {

@@ -20,6 +20,10 @@ CREATE TABLE given.constraints (
 CREATE TABLE given.columns (
   relation oid, number int2, name name, type oid, modifier int4, is_not_null bool, default_value text, comment text);
 CREATE TABLE given.grants (relation oid, grantor name, grantee name, privilege text, is_grantable bool);
+CREATE TABLE given.functions (
+  id oid, namespace oid, schema_name name, name name, owner oid, is_visible bool, is_strict bool, volatility "char",
+  returns_set bool, result_type oid, parameters int2, defaults int2, parameter_names text[], arguments text,
+  identity_arguments text, result text, is_quoted bool, body text, definition text, comment text, acl aclitem[]);
 CREATE TABLE given.inputs (reader oid, input oid);
 CREATE TABLE given.types (
   id oid, name name, sql_name text, member oid, array_type oid, category "char", kind "char", length int2, is_by_value bool,
@@ -49,6 +53,22 @@ SELECT relation AS attrelid, c.name AS attname, type AS atttypid, number AS attn
        0 AS attinhcount, true AS attislocal
 FROM given.columns c JOIN given.types t ON t.id = type;
 
+CREATE VIEW pg_catalog.pg_language AS SELECT 14 AS oid, 'sql' AS lanname, 10 AS lanowner, true AS lanpltrusted;
+
+CREATE VIEW pg_catalog.pg_proc AS
+SELECT id AS oid, name AS proname, namespace AS pronamespace, owner AS proowner, 14 AS prolang, 'f' AS prokind, 100 AS procost,
+       is_strict AS proisstrict, returns_set AS proretset, volatility AS provolatile, 'u' AS proparallel, parameters AS pronargs,
+       defaults AS pronargdefaults, result_type AS prorettype, parameter_names AS proargnames, acl AS proacl,
+       CASE WHEN is_quoted THEN body ELSE '' END AS prosrc
+FROM given.functions;
+
+CREATE VIEW information_schema.routines AS
+SELECT current_database() AS specific_catalog, schema_name AS specific_schema, name || '_' || id AS specific_name,
+       current_database() AS routine_catalog, schema_name AS routine_schema, name AS routine_name, 'FUNCTION' AS routine_type,
+       CASE result_type WHEN 2249 THEN 'record' ELSE format_type(result_type) END AS data_type, 'SQL' AS routine_body,
+       body AS routine_definition, 'SQL' AS external_language, 'INVOKER' AS security_type
+FROM given.functions;
+
 CREATE VIEW pg_catalog.pg_attrdef AS
 SELECT row_number() OVER () AS oid, relation AS adrelid, number AS adnum, default_value AS adbin
 FROM given.columns WHERE default_value IS NOT NULL;
@@ -77,6 +97,7 @@ FROM given.constraints c JOIN given.relations r ON r.id = relation WHERE index_d
 CREATE VIEW pg_catalog.pg_description AS
 SELECT id AS objoid, 1259 AS classoid, 0 AS objsubid, comment AS description FROM given.relations WHERE comment IS NOT NULL
 UNION ALL SELECT relation, 1259, number, comment FROM given.columns WHERE comment IS NOT NULL
+UNION ALL SELECT id, 1255, 0, comment FROM given.functions WHERE comment IS NOT NULL
 UNION ALL SELECT id, 2615, 0, comment FROM given.schemas WHERE comment IS NOT NULL AND is_permitted;
 
 -- In PostgreSQL it is a view's rule that depends on its inputs. Here the rule has the view's own id.
@@ -298,7 +319,14 @@ CREATE FUNCTION array_remove(members text[], unwanted text) RETURNS text[] RETUR
 CREATE FUNCTION pg_get_userbyid(wanted oid) RETURNS name RETURN (SELECT name FROM given.roles WHERE id = wanted);
 CREATE FUNCTION pg_table_is_visible(wanted oid) RETURNS bool RETURN (SELECT is_visible FROM given.relations WHERE id = wanted);
 CREATE FUNCTION pg_type_is_visible(wanted oid) RETURNS bool RETURN true;
-CREATE FUNCTION pg_function_is_visible(wanted oid) RETURNS bool RETURN true;
+CREATE FUNCTION pg_function_is_visible(wanted oid) RETURNS bool RETURN (SELECT is_visible FROM given.functions WHERE id = wanted);
+CREATE FUNCTION pg_get_function_result(wanted oid) RETURNS text RETURN (SELECT result FROM given.functions WHERE id = wanted);
+CREATE FUNCTION pg_get_function_arguments(wanted oid) RETURNS text RETURN (SELECT arguments FROM given.functions WHERE id = wanted);
+CREATE FUNCTION pg_get_function_identity_arguments(wanted oid) RETURNS text RETURN (
+  SELECT identity_arguments FROM given.functions WHERE id = wanted);
+CREATE FUNCTION pg_get_function_sqlbody(wanted oid) RETURNS text RETURN (
+  SELECT body FROM given.functions WHERE id = wanted AND NOT is_quoted);
+CREATE FUNCTION pg_get_functiondef(wanted oid) RETURNS text RETURN (SELECT definition FROM given.functions WHERE id = wanted);
 CREATE FUNCTION pg_collation_is_visible(wanted oid) RETURNS bool RETURN true;
 
 -- Descriptions

@@ -18,7 +18,7 @@ const FUNCTIONS: &str = "col_description current_database current_schemas curren
 /// Those that tell nothing of any relation or schema.
 const BLIND_FUNCTIONS: &str = "current_catalog current_database current_role current_setting current_user pg_backend_pid \
     pg_cancel_backend pg_is_in_recovery pg_terminate_backend pg_typeof session_user set_config user version";
-const PREFIXES: [&str; 3] = ["pg_", "has_", "to_reg"];
+const PREFIXES: [&str; 2] = ["pg_", "to_reg"];
 const SESSION_WORDS: [&str; 3] = ["pg_stat_activity", "pg_cancel_backend", "pg_terminate_backend"];
 
 /// How a statement shows that it is about the server.
@@ -78,6 +78,7 @@ fn is_servers(expr: &Expr) -> bool {
             let name = Name::of_relation(&call.name).text;
             let name = name.trim_start_matches("pg_catalog.");
             PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+                || (name.starts_with("has_") && name.ends_with("_privilege"))
                 || KEYWORD_FUNCTIONS.into_iter().chain(FUNCTIONS.split_whitespace()).any(|other| other == name)
         }
         _ => false,

@@ -404,6 +404,7 @@ async fn carry_out(
             };
             definition::create_view(call, resolver, scope, &fields, written, query).boxed().await
         }
+        Command::CreateFunction(create) => crate::function::create(call, resolver, create).boxed().await,
         Command::CreateSchema { name, if_not_exists, owner } => {
             definition::create_schema(call, name, *if_not_exists, owner.as_ref()).await
         }

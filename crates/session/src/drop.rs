@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{DropNames, Name};
+use language::DropNames;
 use statement::{Call, Role};
 use tables::{Entry, Id, Kind, UNREADABLE, schema_entry, unknown};
 
@@ -11,27 +11,34 @@ use crate::outcome::Outcome;
 
 pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
     let kind = drop.kind;
-    let key = |name: &Name| if kind == Kind::Schema { schema_entry(&name.text) } else { name.text.clone() };
     let mut dropped = vec![];
     for name in &drop.names {
-        match call.transaction.find(&key(name)).await {
+        let key = match kind {
+            Kind::Schema => schema_entry(&name.text),
+            Kind::Function => call.transaction.function_meant(name).await?,
+            _ => name.text.clone(),
+        };
+        match call.transaction.find(&key).await {
             _ if kind == Kind::Schema && name.text == "public" => {
                 return Err(Error::unsupported("dropping the schema public"));
             }
             Ok(Some(found)) => {
                 call.user.check_may_remove(&found.entry, kind).map_err(|error| error.at(name.position))?;
-                dropped.push((key(name), Some(found.entry.id)));
+                dropped.push((key, Some(found.entry.id)));
             }
-            Ok(None) if drop.if_exists => call.notice(format!("{kind} \"{}\" does not exist, skipping", name.text)),
+            Ok(None) if drop.if_exists => {
+                call.notice(format!("{kind} \"{}\" does not exist, skipping", name.text));
+                call.transaction.remove(&key);
+            }
             Ok(None) => return Err(unknown(kind, name)),
             // Nobody can tell what it is, or whose.
             Err(error) if error.code == UNREADABLE && call.user.role == Role::Administrator => {
-                dropped.push((key(name), None))
+                dropped.push((key, None))
             }
             Err(error) => return Err(error),
         }
     }
-    drop.names.iter().for_each(|name| call.transaction.remove(&key(name)));
+    dropped.iter().for_each(|(key, _)| call.transaction.remove(key));
     let mut gone = vec![];
     while let Some((name, id)) = dropped.pop() {
         for dependent in dependents(call, &name, id).await? {

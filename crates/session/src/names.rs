@@ -55,7 +55,7 @@ pub(crate) struct Names {
     pub what_if: WhatIf,
     /// The statements in `FROM`, one for each place where such a one is read.
     pub inner: Vec<Question>,
-    /// The named scenarios that it uses, and the views in its questions.
+    /// The named scenarios that it uses, the views in its questions, its functions, and what those read.
     pub written_out: Vec<Arc<Entry>>,
     /// What its own text names, if views have been written out since.
     pub before_views: Option<Box<Scope>>,
@@ -291,7 +291,7 @@ impl<'a> Lookup<'a> {
 
     /// A question with its views written out. That has to come before it is put under a scenario, which its text lacks.
     async fn over_tables(&mut self, question: &Statement) -> Result<Statement> {
-        let rewritten = self.transaction.write_out_views(&question.text, self.resolver.dates).await?;
+        let rewritten = self.transaction.write_out(&question.text, self.resolver.dates, &mut self.written_out).await?;
         if !rewritten.is_changed() {
             return Ok(question.clone());
         }

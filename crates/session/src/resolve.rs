@@ -2,10 +2,11 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use exact::{Code, Dates, Error, Result};
 use language::{Command, CreateScenario, CreateView, Mention, Qualifier, Rewritten, Statement, is_temporary};
-use tables::{RoleRef, SearchPath, Transaction};
+use tables::{Entry, RoleRef, SearchPath, Transaction};
 
 use crate::long_names::not_stored;
 use crate::names::{Names, Resolver};
@@ -58,7 +59,8 @@ impl Resolved<'_> {
 
     fn qualify(&mut self, qualifier: Qualifier) -> Result<()> {
         let text = &self.qualified.text;
-        let rewritten = Mention::all_in(text).and_then(|mentions| Rewritten::qualified(text, mentions, qualifier));
+        let rewritten =
+            Mention::with_calls_in(text).and_then(|mentions| Rewritten::qualified(text, mentions, qualifier));
         let rewritten = rewritten.map_err(|error| self.in_original(error))?;
         if rewritten.is_changed() {
             self.qualified = Cow::Owned(Statement::parse(&rewritten.text)?);
@@ -67,11 +69,17 @@ impl Resolved<'_> {
         Ok(())
     }
 
-    async fn write_out_views(&mut self, transaction: &Transaction, dates: Dates) -> Result<()> {
-        let rewritten = transaction.write_out_views(&self.qualified.text, dates).await.map_err(without_position)?;
+    /// Gives the functions that are called, and what they read.
+    async fn write_out_views(&mut self, transaction: &Transaction, dates: Dates) -> Result<Vec<Arc<Entry>>> {
+        let mut used = vec![];
+        let rewritten =
+            transaction.write_out(&self.qualified.text, dates, &mut used).await.map_err(without_position)?;
+        if !used.is_empty() && matches!(self.qualified.command, Command::CreateTable(_) | Command::AlterTable(_)) {
+            return Err(Error::unsupported("a user's function in the definition of a table"));
+        }
         self.over_tables = Some(Statement::parse(&rewritten.text).map_err(without_position)?);
         self.steps.push(rewritten);
-        Ok(())
+        Ok(used)
     }
 }
 
@@ -93,7 +101,7 @@ impl Resolver<'_> {
     async fn catch_up(&self, statement: &Statement, names: Option<&Names>) -> Result<bool> {
         let only_asks = statement.command.what_if().is_some()
             || matches!(statement.command, Command::DescribeCapture(_) | Command::ShowPolynomial { .. });
-        if let Some(names) = names.filter(|_| only_asks)
+        if let Some(names) = names.filter(|_| only_asks && !statement.calls_functions)
             && let Some(within) = self.names_within(names).await
         {
             let all = || within.iter().chain([names]);
@@ -169,7 +177,9 @@ impl Resolver<'_> {
         }
         let qualify = |mention: &Mention, used: Use| {
             let ordinary = path.map_or(Ok(None), |path| path.qualify(mention))?;
-            let Some(scenario) = scenario else { return Ok(ordinary) };
+            let Some(scenario) = scenario.filter(|_| mention.role != language::Role::Called) else {
+                return Ok(ordinary);
+            };
             // The scenario has the captures of `public` also if the path lacks that schema.
             let found =
                 ordinary.as_ref().filter(|_| mention.is_bare && path.is_some_and(|path| path.has(&mention.name)));
@@ -198,11 +208,12 @@ impl Resolver<'_> {
             let text = Rewritten::with_whole_names_in_questions(text, qualifier);
             resolved.kept_text = Some(text.map_err(without_position)?.text);
         }
-        if !names.scope.to_write_out.is_empty() && depth == 0 {
-            resolved.write_out_views(self.transaction, self.dates).await?;
+        if (!names.scope.to_write_out.is_empty() || statement.calls_functions) && depth == 0 {
+            let used = resolved.write_out_views(self.transaction, self.dates).await?;
             let (before_views, reads_its_target) = (Box::new(names.scope), names.reads_its_target);
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
             (names.before_views, names.reads_its_target) = (Some(before_views), reads_its_target);
+            names.written_out.extend(used);
         }
         match names.scope.to_write_out.first() {
             None => Ok((resolved, names)),
@@ -230,7 +241,7 @@ fn refuse_temporary_in_lasting(statement: &Statement) -> Result<()> {
 fn reads_nothing_stored(statement: &Statement) -> bool {
     matches!(statement.command, Command::Restore { .. } | Command::ShowBackups(_))
         || matches!(&statement.command, Command::Select { what_if: None, select, .. }
-        if select.relations().iter().all(|name| name.starts_with("whatif.")))
+        if !statement.calls_functions && select.relations().iter().all(|name| name.starts_with("whatif.")))
 }
 
 pub(crate) fn without_position(error: Error) -> Error {

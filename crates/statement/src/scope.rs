@@ -130,7 +130,7 @@ impl Scope {
             }
             match found.entry.kind() {
                 Kind::View => _ = self.to_write_out.insert(name),
-                Kind::Schema => {}
+                Kind::Schema | Kind::Function => {}
                 _ => _ = self.stored.insert(name, found),
             }
         }

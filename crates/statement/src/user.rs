@@ -134,7 +134,7 @@ impl User {
                 Privilege::Usage if kind == Kind::Schema && self.has_predefined(WRITE_ALL_DATA) => true,
                 Privilege::Select | Privilege::Usage => self.has_predefined(READ_ALL_DATA),
                 Privilege::Insert | Privilege::Update | Privilege::Delete => self.has_predefined(WRITE_ALL_DATA),
-                Privilege::Truncate | Privilege::Create => false,
+                Privilege::Truncate | Privilege::Create | Privilege::Execute => false,
             }
     }
 
@@ -161,7 +161,9 @@ impl User {
         let (kind, name, owner) = (entry.kind(), entry.table.name.trim_end_matches('.'), &entry.owner);
         match privilege {
             Some(privilege) if !self.may(privilege, entry) => {
-                let object = format!("{} {}", kind.to_string().to_uppercase(), quote_relation(name));
+                let (own, types) =
+                    name.split_at(entry.signature().map_or(name, |_| language::function_name(name)).len());
+                let object = format!("{} {}{types}", kind.to_string().to_uppercase(), quote_relation(own));
                 let grant = format!("GRANT {privilege} ON {object} TO {}", quote(&self.name));
                 Err(Error::new(Code::NOT_PERMITTED, format!("permission denied for {kind} {name}"))
                     .with_hint(format!("Its owner or an administrator can allow it: {grant}")))

@@ -42,6 +42,8 @@ pub enum Body {
     Scenario(NamedScenario),
     View(View),
     Schema,
+    /// Its definition is kept as the query of a view is.
+    Function(language::Signature, View),
 }
 
 /// The body of a manifest whose entry a migration could not convert. The manifest still lists all its files.
@@ -125,6 +127,7 @@ impl Entry {
             Body::Scenario(_) => Kind::Scenario,
             Body::View(_) => Kind::View,
             Body::Schema => Kind::Schema,
+            Body::Function(..) => Kind::Function,
         }
     }
 
@@ -146,9 +149,9 @@ impl Entry {
         if let Body::Capture(origin, _) = &self.body { Some(origin) } else { None }
     }
 
-    /// Absent unless it is a view's.
+    /// Absent unless it is a view's or a function's.
     pub fn view(&self) -> Option<&View> {
-        if let Body::View(view) = &self.body { Some(view) } else { None }
+        if let Body::View(view) | Body::Function(_, view) = &self.body { Some(view) } else { None }
     }
 
     /// Whether it is the same entry with the same content. Its owner and annotations do not count, nor a capture's schedule or
@@ -184,6 +187,7 @@ pub fn unknown(kind: Kind, name: &Name) -> Error {
     let error = match kind {
         Kind::Schema => Error::new(Code::new(b"3F000"), message),
         Kind::View => Error::new(Code::UNKNOWN_RELATION, message),
+        Kind::Function => Error::new(Code::UNKNOWN_FUNCTION, message),
         _ => Error::new(Code::UNKNOWN_RELATION, message)
             .with_hint(format!("SELECT name FROM whatif.{kind}s lists those that do.")),
     };

@@ -169,6 +169,13 @@ impl SearchPath {
                 let none = || Error::new(Code::new(b"3F000"), "no schema has been selected to create in");
                 in_schema(schema.ok_or_else(none)?, &mention.name)
             }
+            _ if mention.role == Role::Called => {
+                let mut candidates = self.schemas.iter().map(|schema| in_schema(schema, &mention.name));
+                let Some(found) = candidates.find(|name| mention.is_bare && self.has_function(name)) else {
+                    return Ok(None);
+                };
+                found
+            }
             _ if mention.is_bare => self.find(&mention.name),
             // In a named scenario's schema, a capture is found as it would be without.
             Some((scenario, capture))
@@ -244,6 +251,12 @@ impl SearchPath {
         let implied = self.schemas.iter().all(|schema| schema != TEMPORARY_SCHEMA).then_some(TEMPORARY_SCHEMA);
         let schemas = implied.into_iter().chain(self.schemas.iter().map(String::as_str));
         schemas.map(|schema| in_schema(schema, bare)).filter(|name| self.exists(name)).collect()
+    }
+
+    fn has_function(&self, name: &str) -> bool {
+        let prefix = format!("{name}(");
+        let mut all = self.committed.starting_with(&prefix).chain(self.own.keys().map(String::as_str));
+        all.any(|identity| identity.starts_with(&prefix) && self.exists(identity))
     }
 
     fn exists(&self, name: &str) -> bool {

@@ -35,7 +35,7 @@ impl Transaction {
             calls: None,
             dates: Default::default(),
             is_written: false,
-            inputs: self.bind(&query, &read).await?,
+            inputs: [self.bind(&query, &read).await?, self.bind_functions(&query).await?].concat(),
             asked: self.bind(&query, &asked).await?,
             query,
             refusal: None,

@@ -10,9 +10,10 @@ use exact::{Code, Dates, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use language::{
-    AsStored, Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal,
+    AsStored, FunctionCall, Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal,
     with_literals_as_stored,
 };
+use parking_lot::Mutex;
 
 use crate::entry::{Body, Entry, Found};
 use crate::records::{Binding, BoundColumn, Id, NamedScenario};
@@ -38,9 +39,15 @@ impl NamedScenario {
 impl Transaction {
     /// The statement with a subquery in the place of each view that it reads, for a binder with these settings.
     pub async fn write_out_views(&self, statement: &str, reader: Dates) -> Result<Rewritten> {
-        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0, over: None, reader }
-            .write(statement, None)
-            .await
+        self.write_out(statement, reader, &mut vec![]).await
+    }
+
+    /// The same. The functions that it comes to call, and what those read, are added to the `used`: no view lends a right to them.
+    pub async fn write_out(&self, statement: &str, reader: Dates, used: &mut Vec<Arc<Entry>>) -> Result<Rewritten> {
+        let noted = Mutex::default();
+        let rewritten = Writer::new(self, Mention::all_in(statement)?, reader, &noted).write(statement, None).await?;
+        used.extend(noted.into_inner());
+        Ok(rewritten)
     }
 
     /// The same over just these tables, whose names and columns' names are taken for those that they have here.
@@ -50,33 +57,34 @@ impl Transaction {
         tables: &[Arc<Entry>],
         reader: Dates,
     ) -> Result<Rewritten> {
-        Writer { transaction: self, mentions: Mention::all_in(statement)?, depth: 0, over: Some(tables), reader }
-            .write(statement, None)
-            .await
+        let noted = Mutex::default();
+        let writer = Writer { over: Some(tables), ..Writer::new(self, Mention::all_in(statement)?, reader, &noted) };
+        writer.write(statement, None).await
     }
 
-    /// A named scenario's statements, with the views that they read written out.
-    pub async fn write_out_scenario(&self, scenario: &Entry, reader: Dates) -> Result<String> {
+    /// A named scenario's statements, with the views that they read written out. For `used` see [`Transaction::write_out`].
+    pub async fn write_out_scenario(
+        &self,
+        scenario: &Entry,
+        reader: Dates,
+        used: &mut Vec<Arc<Entry>>,
+    ) -> Result<String> {
         let Body::Scenario(NamedScenario { text, dates, .. }) = &scenario.body else {
             unreachable!("it is a scenario")
         };
-        let statement = with_literals_as_stored(&NamedScenario::statement(text), *dates, reader);
-        let writer =
-            Writer { transaction: self, mentions: Mention::all_within(&statement)?, depth: 0, over: None, reader };
-        Ok(writer.write(&statement, Some(scenario)).await?.text.split_off(SCENARIO_HEAD.len()))
+        let (statement, noted) =
+            (with_literals_as_stored(&NamedScenario::statement(text), *dates, reader), Mutex::default());
+        let writer = Writer::new(self, Mention::all_within(&statement)?, reader, &noted);
+        let written = writer.write(&statement, Some(scenario)).await?.text.split_off(SCENARIO_HEAD.len());
+        used.append(&mut noted.lock());
+        Ok(written)
     }
 
     /// One of the questions in a view or a named scenario.
     pub async fn write_out_question(&self, holder: &Entry, question: &str) -> Result<String> {
         const HEAD: &str = "SELECT 1 FROM ";
-        let statement = format!("{HEAD}{question}");
-        let writer = Writer {
-            transaction: self,
-            mentions: Mention::all_within(&statement)?,
-            depth: 0,
-            over: None,
-            reader: Dates::default(),
-        };
+        let (statement, noted) = (format!("{HEAD}{question}"), Mutex::default());
+        let writer = Writer::new(self, Mention::all_within(&statement)?, Dates::default(), &noted);
         Ok(writer.write(&statement, Some(holder)).await?.text.split_off(HEAD.len()))
     }
 
@@ -113,9 +121,21 @@ struct Writer<'a> {
     /// The only tables that views may read, if not all.
     over: Option<&'a [Arc<Entry>]>,
     reader: Dates,
+    /// The functions whose definitions the text is in.
+    within: &'a [Id],
+    used: &'a Mutex<Vec<Arc<Entry>>>,
 }
 
-impl Writer<'_> {
+impl<'w> Writer<'w> {
+    fn new(
+        transaction: &'w Transaction,
+        mentions: Vec<Mention>,
+        reader: Dates,
+        used: &'w Mutex<Vec<Arc<Entry>>>,
+    ) -> Writer<'w> {
+        Writer { transaction, mentions, depth: 0, over: None, reader, within: &[], used }
+    }
+
     /// `holder` is the view or the scenario whose text it is.
     fn write<'a>(&'a self, text: &'a str, holder: Option<&'a Entry>) -> BoxFuture<'a, Result<Rewritten>> {
         let writing = async move {
@@ -124,20 +144,53 @@ impl Writer<'_> {
                 let item = self.item_for(mention, holder).await;
                 let item = item.map_err(|error| Error { position: Some(mention.position()), ..error })?;
                 let Some(item) = item.map(|item| mention.replaced_by(item)) else { continue };
-                added_bytes += item.len();
-                if added_bytes > MAX_WRITTEN_OUT_BYTES {
-                    let message = "the views come to more than 1 MiB when they are written out";
-                    return Err(Error::new(Code::LIMIT_EXCEEDED, message));
-                }
+                count(&mut added_bytes, &item, "views")?;
                 replacements.push((mention.clone(), item));
+            }
+            let mut definitions = vec![];
+            for call in FunctionCall::all_in(text)? {
+                let own = self.definitions_for(&call, holder).await;
+                let own = own.map_err(|error| Error { position: Some(call.name.position()), ..error })?;
+                own.iter().try_for_each(|definition| count(&mut added_bytes, definition, "functions"))?;
+                definitions.extend((!own.is_empty()).then(|| call.given(&own)));
             }
             let calls = match holder {
                 Some(holder) => self.transaction.calls_as_stored(holder, text).await?,
                 None => vec![],
             };
-            Ok(Rewritten::with_calls(text, replacements, calls))
+            Ok(Rewritten::with_calls(text, replacements, calls, definitions))
         };
         writing.boxed()
+    }
+
+    /// Those that a call could mean. A stored text keeps to the ones that there were, if it depends on those.
+    async fn definitions_for(&self, call: &FunctionCall, holder: Option<&Entry>) -> Result<Vec<String>> {
+        let mut functions = self.transaction.functions_for(call).await?;
+        if let Some(holder) = holder.filter(|holder| functions.iter().any(|function| holder.reads(function.id))) {
+            functions.retain(|function| holder.reads(function.id) || holder.id == function.id);
+        }
+        let mut definitions = vec![];
+        for function in functions {
+            let Body::Function(signature, stored) = &function.body else { unreachable!("it is a function") };
+            let name = language::function_name(&function.table.name);
+            if self.within.contains(&function.id) {
+                definitions.push(signature.cycle(name));
+                continue;
+            } else if self.depth == MAX_DEPTH {
+                return Err(Error::new(Code::LIMIT_EXCEEDED, format!("function {name} is inside too many others")));
+            }
+            self.transaction.note_read(&function.table.name);
+            self.used.lock().push(function.clone());
+            // PostgreSQL reads a string's literals at each call.
+            let text = match signature.is_quoted {
+                true => stored.query.clone(),
+                false => with_literals_as_stored(&stored.query, stored.dates, self.reader),
+            };
+            let within = &[self.within, &[function.id]].concat();
+            let inner = Writer { mentions: Mention::all_within(&text)?, depth: self.depth + 1, within, ..*self };
+            definitions.push(inner.write(&text, Some(&function)).await?.text.split_off("SELECT ".len()));
+        }
+        Ok(definitions)
     }
 
     /// What to write for a mention, before any alias. Absent if it can stay.
@@ -148,14 +201,18 @@ impl Writer<'_> {
             if let Some(input) = inputs.find(|input| is_it(input) && !mention.is_in_question) {
                 let found = self.follow(input, holder).await?;
                 let found = found.ok_or_else(|| Mismatch::Gone.of_relation(&input.name, holder))?;
+                self.used.lock().extend(holder.signature().map(|_| found.entry.clone()));
                 return self.as_bound(mention, input, &found.entry, holder).await.map(Some);
             } else if let Some(place) = holder.asked().iter().position(is_it) {
                 return self.asked(mention, holder, place).await.map(Some);
             }
         }
         let found = if mention.is_read() { self.transaction.find(&mention.name).await? } else { None };
+        let is_in_function = holder.is_some_and(|holder| holder.kind() == Kind::Function);
+        self.used.lock().extend(found.as_ref().filter(|_| is_in_function).map(|found| found.entry.clone()));
         match found.filter(|found| found.entry.kind() == Kind::View) {
             Some(view) => self.item_of_from(&view.entry).await.map(Some),
+            None if is_in_function => Ok(Some(quote_with_schema(&mention.name))),
             None => Ok(None),
         }
     }
@@ -305,6 +362,17 @@ impl Writer<'_> {
         let inner = Writer { mentions: Mention::all_within(&query)?, depth: self.depth + 1, ..*self };
         Ok(format!("({})", inner.write(&query, Some(entry)).await?.text))
     }
+}
+
+fn count(added_bytes: &mut usize, item: &str, of: &str) -> Result<()> {
+    *added_bytes += item.len();
+    if *added_bytes > MAX_WRITTEN_OUT_BYTES {
+        return Err(Error::new(
+            Code::LIMIT_EXCEEDED,
+            format!("the {of} come to more than 1 MiB when they are written out"),
+        ));
+    }
+    Ok(())
 }
 
 /// A [`Reference`], with the columns spelled out that the mention takes by their places.

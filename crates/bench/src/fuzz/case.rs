@@ -49,6 +49,10 @@ pub struct Shapes {
     pub families: bool,
     /// Whether cases have JSON and arrays.
     pub nested: bool,
+    /// Whether every query has a `WITH RECURSIVE`.
+    pub recursive: bool,
+    /// Whether expressions call functions that are written in SQL.
+    pub functions: bool,
 }
 
 impl Default for Shapes {
@@ -61,6 +65,8 @@ impl Default for Shapes {
             generous: false,
             families: false,
             nested: false,
+            recursive: false,
+            functions: false,
         }
     }
 }
@@ -81,6 +87,7 @@ pub struct Case {
     pub changes: Vec<Vec<Statement>>,
     /// Whether whatif has the query's first `WITH` queries as views, as far as they [can be](can_be_a_view).
     pub has_views: bool,
+    pub has_functions: bool,
     /// Whether the plain query is sent with its parameters bound, and without types where PostgreSQL needs none.
     pub binds_parameters: bool,
     pub renames: Vec<Rename>,
@@ -116,6 +123,8 @@ impl Case {
         let random = if shapes.generous { random.generous() } else { random };
         let random = if shapes.nested { random.nested() } else { random };
         let random = if shapes.bills { random.with_bills() } else { random };
+        let random = if shapes.recursive { random.with_recursion() } else { random };
+        let random = if shapes.functions { random.with_functions() } else { random };
         let mut random = if shapes.wide { random.widened() } else { random };
         let tables = random.tables();
         let mut capture = random.capture(&tables);
@@ -149,6 +158,7 @@ impl Case {
         };
         let case = Case {
             has_views: random.widely(60),
+            has_functions: shapes.functions,
             binds_parameters: random.widely(80),
             alterations: if random.widely(50) { random.alterations(&tables) } else { vec![] },
             changes: vec![],
@@ -189,7 +199,11 @@ impl Case {
     }
 
     fn views(&self) -> impl Iterator<Item = &(String, Query)> {
-        self.capture.query.with.iter().take_while(|(_, query)| self.has_views && can_be_a_view(query))
+        self.capture
+            .query
+            .with
+            .iter()
+            .take_while(|(name, query)| self.has_views && can_be_a_view(query) && !query.reads(name))
     }
 
     /// The capture's query as whatif is sent it.
@@ -215,7 +229,12 @@ impl Case {
     pub fn load(&self) -> impl Iterator<Item = String> {
         let schemas = self.tables.iter().filter_map(Table::schema).map(|schema| format!("CREATE SCHEMA {schema}"));
         let tables = self.tables.iter().flat_map(|table| std::iter::once(table.create()).chain(table.inserts()));
-        schemas.chain(tables).chain(self.views().map(|(name, query)| format!("CREATE VIEW {name} AS {query}")))
+        let functions = crate::random::FUNCTIONS.iter().filter(|_| self.has_functions);
+        let functions = functions.map(|function| format!("CREATE OR REPLACE FUNCTION {function}"));
+        functions
+            .chain(schemas)
+            .chain(tables)
+            .chain(self.views().map(|(name, query)| format!("CREATE VIEW {name} AS {query}")))
     }
 
     pub fn drop_views(&self) -> impl Iterator<Item = String> {

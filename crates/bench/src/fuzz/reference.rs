@@ -46,6 +46,9 @@ impl Reference {
         connection.execute(SETTINGS)?;
         // Another connection may have made it.
         _ = connection.run(super::create_draw())?;
+        for function in crate::random::FUNCTIONS {
+            _ = connection.run(&format!("CREATE FUNCTION {function}"))?;
+        }
         Ok(Reference { connection, schemas: Vec::new() })
     }
 

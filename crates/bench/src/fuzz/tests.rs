@@ -207,6 +207,7 @@ fn over_zero_and_three(expr: Expr, filter: Vec<Expr>) -> Case {
         family_seed: None,
         changes: vec![],
         has_views: false,
+        has_functions: false,
         binds_parameters: false,
         renames: vec![],
         alterations: vec![],

@@ -46,6 +46,9 @@ impl Random {
         if let Some(templates) = nested::returning(kind).filter(|_| self.nests(30)) {
             return templates;
         }
+        if let Some(calls) = super::functions::calls_returning(kind).filter(|_| self.functions && self.chance(40)) {
+            return calls;
+        }
         if self.widely(12) { templates::widely_returning(kind) } else { templates::returning(kind) }
     }
 

@@ -15,10 +15,12 @@ mod bills;
 mod data;
 mod expr;
 mod from;
+mod functions;
 mod joined;
 mod nested;
 mod over;
 mod query;
+mod recursive;
 mod scenario;
 mod subquery;
 mod templates;
@@ -30,6 +32,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+pub use self::functions::FUNCTIONS;
 use crate::sql::{Capture, Parameter, Table};
 
 pub struct Random {
@@ -42,6 +45,8 @@ pub struct Random {
     wide: bool,
     generous: bool,
     nested: bool,
+    recursive: bool,
+    functions: bool,
     /// Whether the query being written is a total over bills.
     bills: bool,
     /// Whether the case is a tariff whose joins are left joins, with a class on every table.
@@ -73,6 +78,8 @@ impl Random {
             wide: false,
             generous: false,
             nested: false,
+            recursive: false,
+            functions: false,
             bills: false,
             chain: false,
             outer: Vec::new(),
@@ -105,6 +112,16 @@ impl Random {
     /// Lets the case have JSON and arrays.
     pub fn nested(self) -> Random {
         Random { nested: true, ..self }
+    }
+
+    /// Gives its query a `WITH RECURSIVE`.
+    pub fn with_recursion(self) -> Random {
+        Random { recursive: true, ..self }
+    }
+
+    /// Lets it call the [`FUNCTIONS`].
+    pub fn with_functions(self) -> Random {
+        Random { functions: true, ..self }
     }
 
     /// Makes the case a total over bills.

@@ -30,6 +30,13 @@ impl Random {
             self.sources.extend([readable.clone(), readable]);
             with.push((name, query));
         }
+        if self.recursive {
+            let name = self.fresh_name("w");
+            let (query, rows) = self.recursion(&name);
+            let readable = self.outputs(&query, Source::Named(name.clone()), rows);
+            self.sources.splice(..0, vec![readable; 3]);
+            with.push((name, query));
+        }
         let nesting = if self.as_a_tariff() { 0 } else { self.weighted(&[(3, 0), (6, 1), (1, 2)]) };
         let mut query = self.query(nesting, true).0;
         query.with.splice(..0, with);

@@ -162,7 +162,12 @@ impl Relation {
 impl fmt::Display for Query {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.with.is_empty() {
-            write!(f, "WITH {} ", self.with.iter().map(|(name, query)| format!("{name} AS ({query})")).format(", "))?;
+            let recursive = if self.with.iter().any(|(name, query)| query.reads(name)) { "RECURSIVE " } else { "" };
+            write!(
+                f,
+                "WITH {recursive}{} ",
+                self.with.iter().map(|(name, query)| format!("{name} AS ({query})")).format(", ")
+            )?;
         }
         write!(f, "{}", self.selects.iter().format(&format!(" {} ", self.set_operator.unwrap_or("UNION ALL"))))?;
         let order = self.order_by.iter().map(|order| format!("{}{}", order.column + 1, order.direction));

@@ -26,6 +26,12 @@ impl Binder<'_> {
                 Code::SYNTAX,
                 "syntax error: PostgreSQL has neither IGNORE NULLS nor RESPECT NULLS",
             ));
+        } else if let FunctionArguments::List(list) = &call.args
+            && super::inline::has_definitions(&list.args)
+        {
+            return self.inlined(call, &list.args);
+        } else if super::inline::is_definition(call) {
+            return self.checked_definition(call);
         } else if let Some(window) = &call.over {
             return self.window_function(name, call, window);
         } else if let Some(aggregate) = self.aggregate(name, call)? {

@@ -172,6 +172,19 @@ impl Binder<'_> {
             TableFactor::Table {
                 name,
                 args: Some(ast::TableFunctionArgs { args, .. }),
+                with_ordinality: false,
+                alias,
+                ..
+            }
+            | TableFactor::Function { name, args, with_ordinality: false, alias, .. }
+                if super::inline::has_definitions(args) =>
+            {
+                let (plan, columns) = self.inlined_in_from(args, alias.as_ref())?;
+                (plan, name.0.last().and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
+            }
+            TableFactor::Table {
+                name,
+                args: Some(ast::TableFunctionArgs { args, .. }),
                 with_ordinality,
                 alias,
                 ..

@@ -30,6 +30,7 @@ mod folded_case;
 mod from;
 mod gather;
 mod group;
+pub(crate) mod inline;
 mod items;
 mod joined_change;
 mod marks;

@@ -131,7 +131,10 @@ impl Binder<'_> {
         let notes = Notes { new_names: NewNames::besides(&Vec::from_iter(columns.chain([text]))), ..Notes::default() };
         self.switches.0 = Some(Relaxing {
             first_switch,
-            pins: pins.iter().map(|pin| (pin.clone(), false)).collect(),
+            pins: pins
+                .iter()
+                .map(|pin| (Name { text: crate::without_definitions(pin.text.clone()), ..*pin }, false))
+                .collect(),
             is_in_pinned: false,
             last_round: None,
             pinned_queries: BTreeSet::new(),

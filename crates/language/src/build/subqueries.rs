@@ -49,6 +49,8 @@ pub struct Subqueries {
     by_stand_in: BTreeMap<Column, Subquery>,
     /// The text of each that may be a group key or a use of one, by its stand-in.
     spellings: BTreeMap<Column, Spelling>,
+    /// The stand-ins of those in functions' bodies. What they read of the query around them are arguments, and may be group keys.
+    inlined: Columns,
     /// While a query is bound for `WHY NOT`: the number of the first parameter that is a switch.
     pub first_switch: Option<usize>,
 }
@@ -66,6 +68,12 @@ impl Subqueries {
     /// Notes a subquery's text, by which a group key is recognised.
     pub fn spell(&mut self, stand_in: Column, spelling: Spelling) {
         self.spellings.insert(stand_in, spelling);
+    }
+
+    /// Notes that a subquery is a function's, and the text of the call if that may be a group key.
+    pub fn note_inlined(&mut self, stand_in: Column, text: Option<String>) {
+        self.inlined.insert(stand_in);
+        self.spellings.extend(text.map(|text| (stand_in, Spelling { text, unqualified: String::new() })));
     }
 
     /// The plan of a subquery that is not yet attached, with what is asked of it on top. Its columns are numbered from the
@@ -147,7 +155,8 @@ impl Subqueries {
     pub fn visit_subqueries(&mut self, expr: &Expr, visit: &mut dyn FnMut(&mut Expr, bool)) {
         for column in self.stand_ins(expr) {
             if let Some(Subquery::Pending { plan, kind }) = self.by_stand_in.get_mut(&column) {
-                plan.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| visit(expr, true)));
+                let is_inside = !self.inlined.contains(&column);
+                plan.walk_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| visit(expr, is_inside)));
                 if let Some(asked) = kind.expr_mut() {
                     visit(asked, false);
                     let asked = asked.clone();

@@ -7,13 +7,15 @@ use sqlparser::tokenizer::Token;
 use super::Reader;
 use crate::{Command, CreateView, DropNames, Kind, Name, Role, TEMPORARY_SCHEMA, in_schema};
 
-const KINDS_HINT: &str = "There are tables, views, schemas, captures, scenarios and users.";
+const KINDS_HINT: &str = "There are tables, views, functions, schemas, captures, scenarios and users.";
 
 impl Reader<'_> {
     /// Anything but a capture or a user. The statement starts at `position`.
     pub(super) fn create(&mut self, position: u32, or_replace: bool) -> Result<Command> {
         if self.word("scenario") {
             return self.create_scenario(or_replace);
+        } else if self.word("function") {
+            return self.create_function(or_replace).map(Box::new).map(Command::CreateFunction);
         } else if !or_replace && self.word("schema") {
             let if_not_exists = self.words(&["if", "not", "exists"]);
             let name = if self.at_word("authorization") { None } else { Some(self.simple_name()?) };
@@ -61,7 +63,7 @@ impl Reader<'_> {
     }
 
     pub(super) fn drop(&mut self, position: u32) -> Result<Command> {
-        let kinds = [Kind::Table, Kind::View, Kind::Capture, Kind::Scenario, Kind::Schema];
+        let kinds = [Kind::Table, Kind::View, Kind::Capture, Kind::Scenario, Kind::Schema, Kind::Function];
         let Some(kind) = kinds.into_iter().find(|kind| self.word(&kind.to_string())) else {
             return match self.word("index") {
                 true => self.drop_index().map(Command::DropIndex),
@@ -69,10 +71,18 @@ impl Reader<'_> {
             };
         };
         let if_exists = self.words(&["if", "exists"]);
-        let names =
-            self.list(if matches!(kind, Kind::Scenario | Kind::Schema) { Self::name } else { Self::relation })?;
+        let names = self.list(|reader| reader.name_of(kind))?;
         let cascade = self.one_of(&["cascade", "restrict"]) == Some("cascade");
         Ok(Command::Drop(DropNames { kind, names, if_exists, cascade }))
+    }
+
+    /// That of something which exists.
+    pub(super) fn name_of(&mut self, kind: Kind) -> Result<Name> {
+        match kind {
+            Kind::Scenario | Kind::Schema => self.name(),
+            Kind::Function => self.function_identity(),
+            _ => self.relation(),
+        }
     }
 
     /// The name of a table or a view that is to be made.

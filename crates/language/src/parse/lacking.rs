@@ -10,7 +10,7 @@ use crate::syntax::start;
 
 /// The refusal of the first such form among the tokens, if there is one.
 pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
-    let paired = Paired::if_any(tokens, &["using", "group", "substring"])?;
+    let paired = Paired::if_any(tokens, &["using", "group", "substring", "recursive"])?;
     tokens.iter().enumerate().find_map(|(at, token)| {
         governor::checkpoint();
         let (form, hint) = form_at(&paired, at)?;
@@ -30,6 +30,10 @@ fn form_at(paired: &Paired, at: usize) -> Option<(&'static str, &'static str)> {
         && paired.items(at + 1, close).into_iter().all(is_name)
     {
         ("an alias after USING (…)", "Refer to the merged columns by their names alone.")
+    } else if has(at, &["search", "depth", "first"]) || has(at, &["search", "breadth", "first"]) {
+        ("SEARCH in a recursive query", "Carry a depth or a path in a column, and sort by that.")
+    } else if has(at, &["cycle"]) && at > 0 && *paired.token(at - 1) == Token::RParen {
+        ("CYCLE in a recursive query", "Write UNION in place of UNION ALL, or carry a path and test that.")
     } else if has(at, &["group", "by", "all"]) {
         ("GROUP BY ALL", "Leave out ALL, and list the keys.")
     } else if has(at, &["group", "by", "distinct"]) {

@@ -10,6 +10,7 @@ mod definition;
 mod dialect;
 mod exclusion;
 mod explore;
+mod function;
 mod identifiers;
 mod lacking;
 mod long_names;
@@ -40,6 +41,7 @@ pub(crate) use self::call_sites::call_sites;
 pub(crate) use self::capture::parameter_admitting;
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};
+pub(crate) use self::function::{calls_in, function_calls, heading};
 pub use self::identifiers::{HasColumn, columns_written, identifiers};
 pub use self::long_names::{long_names, notice_of_truncation, truncated, with_names_truncated};
 pub(crate) use self::printable::query_to_print;
@@ -108,8 +110,8 @@ pub(crate) fn parameter_declared(line: &str) -> Option<String> {
 }
 
 /// Where a statement names relations.
-pub(crate) fn mentions(text: &str) -> Result<Vec<Mention>> {
-    mentions_of(text, |reader| reader.command())
+pub(crate) fn mentions(text: &str, with_calls: bool) -> Result<Vec<Mention>> {
+    mentions_of(text, with_calls, |reader| reader.command())
 }
 
 /// The outermost questions in parentheses, each after the number of characters before it.
@@ -136,11 +138,12 @@ pub fn has_star(text: &str) -> Result<bool> {
     Ok(tokenize(text)?.windows(2).any(|pair| pair[0].token == Token::Mul && ends_item(&pair[1].token)))
 }
 
-fn mentions_of<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<Vec<Mention>> {
+fn mentions_of<T>(text: &str, with_calls: bool, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<Vec<Mention>> {
     with_reader(text, |reader| {
         reader.mentions = Some(vec![]);
         read(reader)?;
         let mut mentions = reader.mentions.take().unwrap_or_default();
+        mentions.extend(reader.function_calls.drain(..).filter(|_| with_calls).map(|call| call.name));
         mentions.sort_by_key(Mention::position);
         mentions.dedup_by_key(|mention| mention.position());
         reader.note_needed_schemas(&mut mentions);
@@ -164,6 +167,7 @@ fn with_tokens<T>(text: &str, tokens: Vec<TokenWithSpan>, read: impl FnOnce(&mut
         parser,
         mentions: None,
         calls: None,
+        function_calls: vec![],
         dates: Dates::default(),
     })
 }
@@ -175,6 +179,8 @@ struct Reader<'a> {
     /// Those so far, if they are wanted.
     mentions: Option<Vec<Mention>>,
     calls: Option<call_sites::Calls>,
+    /// Those of the statement so far.
+    function_calls: Vec<crate::FunctionCall>,
     /// For the columns' defaults.
     dates: Dates,
 }
@@ -189,6 +195,7 @@ impl<'a> Reader<'a> {
             return Ok(None);
         }
         let (first, position) = (self.parser.index(), self.position());
+        self.function_calls.clear();
         let command = self.command()?;
         if !self.at_end() {
             return Err(self.unexpected("the end of the statement"));
@@ -201,10 +208,20 @@ impl<'a> Reader<'a> {
 
     /// The one that has just been read, from its `first` token on.
     fn statement_since(&self, first: usize, position: u32, command: Command) -> Result<Statement> {
-        let (text, placeholders) = (self.text_since(position).to_owned(), self.placeholders_since(first)?);
+        let (text, calls_functions) = (self.text_since(position).to_owned(), !self.function_calls.is_empty());
+        // Those of a function are its parameters.
+        let placeholders = if let Command::CreateFunction(_) = command { 0 } else { self.placeholders_since(first)? };
         let may_have_long_names =
             long_names::may_have_one((first..self.parser.index()).map(|at| &self.parser.token_at(at).token));
-        Ok(Statement { text, comments: Default::default(), position, placeholders, may_have_long_names, command })
+        Ok(Statement {
+            text,
+            comments: Default::default(),
+            position,
+            placeholders,
+            may_have_long_names,
+            calls_functions,
+            command,
+        })
     }
 
     fn command(&mut self) -> Result<Command> {
@@ -517,6 +534,7 @@ impl<'a> Reader<'a> {
         let mut read = part(&mut self.parser);
         if let Ok(read) = &mut read {
             parenthesis::merge_clauses(read)?;
+            self.note_function_calls(read, first);
         }
         if let (Ok(read), Some(mentions)) = (&read, &mut self.mentions) {
             mentions.extend(mentions_in(read));

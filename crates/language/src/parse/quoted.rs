@@ -44,7 +44,7 @@ pub(crate) fn what_if(text: &str, qualifier: Option<Qualifier>) -> Result<WhatIf
 /// A statement that only asks, and gives rows.
 pub(crate) fn question(text: &str, qualifier: Option<Qualifier>) -> Result<Statement> {
     if let Some(qualifier) = qualifier {
-        return question(&Rewritten::qualified(text, super::mentions(text)?, qualifier)?.text, None);
+        return question(&Rewritten::qualified(text, crate::Mention::with_calls_in(text)?, qualifier)?.text, None);
     }
     let command = whole(text, None, |reader| reader.command())?;
     if !matches!(command, Command::Select { .. } | Command::Explore { .. } | Command::WhyNot { .. }) {
@@ -57,6 +57,7 @@ pub(crate) fn question(text: &str, qualifier: Option<Qualifier>) -> Result<State
         position: 1,
         placeholders: 0,
         may_have_long_names: false,
+        calls_functions: false,
         command,
     })
 }
@@ -64,7 +65,7 @@ pub(crate) fn question(text: &str, qualifier: Option<Qualifier>) -> Result<State
 /// Reads all of the text as one part.
 fn whole<T>(text: &str, qualifier: Option<Qualifier>, part: impl Fn(&mut Reader) -> Result<T>) -> Result<T> {
     if let Some(qualifier) = qualifier {
-        return whole(&Rewritten::qualified(text, mentions_of(text, &part)?, qualifier)?.text, None, part);
+        return whole(&Rewritten::qualified(text, mentions_of(text, true, &part)?, qualifier)?.text, None, part);
     }
     with_reader(text, |reader| {
         let read = part(reader)?;

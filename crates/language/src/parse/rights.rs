@@ -7,7 +7,8 @@ use super::Reader;
 use super::tokens::is_word;
 use crate::{Annotate, Command, Granted, Kind, MembershipChange, Name, Object, Privilege, PrivilegeChange};
 
-const KINDS: [(&str, Kind); 5] = [
+const KINDS: [(&str, Kind); 6] = [
+    ("function", Kind::Function),
     ("table", Kind::Table),
     ("view", Kind::View),
     ("capture", Kind::Capture),
@@ -87,13 +88,13 @@ impl Reader<'_> {
     }
 
     fn privilege(&mut self) -> Result<Privilege> {
-        let mut all = [Kind::Table, Kind::Schema].into_iter().flat_map(Privilege::all_on);
+        let mut all = [Kind::Table, Kind::Schema, Kind::Function].into_iter().flat_map(Privilege::all_on);
         let found = all.find(|privilege| self.word(&privilege.to_string().to_lowercase()));
         found.copied().ok_or_else(|| self.unexpected("SELECT, INSERT, UPDATE, DELETE, TRUNCATE, USAGE, CREATE or ALL"))
     }
 
     fn granted(&mut self) -> Result<Granted> {
-        for (plural, kind) in [("tables", Kind::Table), ("captures", Kind::Capture)] {
+        for (plural, kind) in [("tables", Kind::Table), ("captures", Kind::Capture), ("functions", Kind::Function)] {
             if self.words(&["all", plural, "in", "schema"]) {
                 return Ok(Granted::AllIn { kind, schemas: self.list(Self::name)? });
             }
@@ -153,7 +154,6 @@ impl Reader<'_> {
     }
 
     fn object(&mut self, kind: Kind) -> Result<Object> {
-        let name = if matches!(kind, Kind::Scenario | Kind::Schema) { self.name()? } else { self.relation()? };
-        Ok(Object { kind, name })
+        Ok(Object { kind, name: self.name_of(kind)? })
     }
 }

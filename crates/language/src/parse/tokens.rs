@@ -169,7 +169,7 @@ fn is_foreign(word: &Word) -> bool {
 fn respell(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
     const BEFORE_TABLES: [&str; 5] = ["from", "join", "using", "update", "table"];
     const BEFORE_KINDS: &str =
-        "alter create drop external foreign lock on purge reindex replace temp temporary truncate unlogged";
+        "alter create drop external foreign lock on purge reindex replace returns temp temporary truncate unlogged";
     let is_odd = |tokens: &[TokenWithSpan], at: usize| {
         let Token::Word(word) = &tokens[at].token else { return false };
         let [before, next] = [at.wrapping_sub(1), at + 1].map(|at| tokens.get(at).map_or(&Token::EOF, |it| &it.token));
@@ -301,7 +301,7 @@ fn starts_question(tokens: &[TokenWithSpan]) -> bool {
 }
 
 /// The place of the parenthesis that closes the one which the tokens begin with.
-pub(super) fn closing_parenthesis(tokens: &[TokenWithSpan]) -> Option<usize> {
+pub(crate) fn closing_parenthesis(tokens: &[TokenWithSpan]) -> Option<usize> {
     let mut depth = 0;
     tokens.iter().position(|token| {
         depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);

@@ -46,7 +46,7 @@ impl Reader<'_> {
         })
     }
 
-    fn seek(&mut self, token_index: usize) {
+    pub(super) fn seek(&mut self, token_index: usize) {
         while self.parser.index() > token_index {
             self.parser.prev_token();
         }

@@ -33,6 +33,7 @@ pub struct Listing {
     pub relations: BTreeMap<String, Listed>,
     /// Those on which the user has no privilege. They are in no list, but their names are found.
     pub hidden: BTreeMap<String, Listed>,
+    pub functions: Vec<Listed>,
     /// With the schemas that are searched without being named.
     pub path: Vec<String>,
     taken_ids: HashSet<i64>,
@@ -86,6 +87,11 @@ impl Listing {
                 let schema = listing.schema(name.trim_end_matches('.'));
                 (schema.owner, schema.is_scenario) = (owner, entry.kind() == Kind::Scenario);
                 schema.entry = Some(entry.clone());
+            } else if entry.kind() == Kind::Function {
+                listing.schema(schema_and_name(name).0);
+                let id = new_id(&mut listing.taken_ids, "function", &entry.id.0.to_string());
+                let definition = Definition::Stored(entry.clone());
+                listing.functions.push(Listed { id, owner, definition, constraint_ids: vec![], is_doubted: false });
             } else {
                 listing.add(name, entry, owner, entry.kind() == Kind::Capture && !is_trusted(&entry.owner));
             }
@@ -95,6 +101,11 @@ impl Listing {
             let schema = listing.schemas[schema_and_name(whole).0].entry.as_ref();
             listed.entry().into_iter().chain(schema).any(|entry| !user.may_see(entry))
         };
+        listing.functions.retain(|function| {
+            let name = function.entry().map_or("", |entry| &entry.table.name);
+            let schema = listing.schemas[schema_and_name(name).0].entry.as_ref();
+            function.entry().into_iter().chain(schema).all(|entry| user.may_see(entry))
+        });
         listing.hidden = listing.relations.extract_if(.., is_hidden).collect();
         listing
     }

@@ -2,6 +2,7 @@
 //! more than those rows.
 
 mod constraints;
+mod functions;
 mod listing;
 mod relations;
 mod rights;
@@ -59,6 +60,7 @@ impl Given {
             "given.relations" => relations::relations(self)?,
             "given.columns" => relations::columns(self.listing())?,
             "given.constraints" => constraints::constraints(self.listing())?,
+            "given.functions" => functions::functions(self)?,
             "given.inputs" => relations::inputs(self.listing()),
             "given.types" => {
                 let columns = &DEFINITIONS.shapes[name].columns;

@@ -83,6 +83,7 @@ impl Given {
                 Privilege::Truncate => "D",
                 Privilege::Usage => "U",
                 Privilege::Create => "C",
+                Privilege::Execute => "X",
             };
             let letters = [letter, if is_grantable && grantee.as_ref() != Some(&grantor) { "*" } else { "" }].concat();
             let parties = (grantee.as_deref().map(quote).unwrap_or_default(), quote(&grantor));

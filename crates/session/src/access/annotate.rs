@@ -64,7 +64,8 @@ async fn look_up(call: &Call, Object { kind, name }: &Object) -> Result<Arc<Entr
     {
         return Ok(schema);
     }
-    match (*kind, call.transaction.find(&name.text).await?.map(|found| found.entry)) {
+    let whole = if *kind == Kind::Function { &call.transaction.function_meant(name).await? } else { &name.text };
+    match (*kind, call.transaction.find(whole).await?.map(|found| found.entry)) {
         // A named scenario shows as a schema.
         (Kind::Schema, Some(entry)) if entry.kind() == Kind::Scenario => Ok(entry),
         (Kind::Schema, _) | (_, None) => Err(unknown(*kind, name)),

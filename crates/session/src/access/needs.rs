@@ -84,6 +84,9 @@ impl Check<'_> {
             Command::CloneCapture(clone) if clone.or_replace => self.own(&clone.name.text).await,
             Command::RefreshScenario(name) | Command::ScheduleCapture { name, .. } => self.own(&name.text).await,
             Command::CreateView(create) if create.or_replace => self.own(&create.name.text).await,
+            Command::CreateFunction(create) if create.or_replace => {
+                self.own(&create.signature.identity(&create.name.text)).await
+            }
             Command::CreateScenario(create) if create.or_replace => self.own(&create.name.text).await,
             Command::CreateCapture(create) if create.or_replace && !create.explain => self.own(&create.name.text).await,
             Command::Drop(drop) => {
@@ -100,6 +103,7 @@ impl Check<'_> {
             Command::CreateTable(_)
             | Command::CreateTableAs(_)
             | Command::CreateView(_)
+            | Command::CreateFunction(_)
             | Command::CreateCapture(_)
             | Command::CloneCapture(_)
             | Command::CreateScenario(_)
@@ -164,7 +168,11 @@ impl Check<'_> {
     /// The views and named scenarios that have been written out.
     async fn texts(&mut self, command: &Command) -> Result<()> {
         for text in &self.names.written_out {
-            let privilege = if text.kind() == Kind::Scenario { Privilege::Usage } else { Privilege::Select };
+            let privilege = match text.kind() {
+                Kind::Scenario => Privilege::Usage,
+                Kind::Function => Privilege::Execute,
+                _ => Privilege::Select,
+            };
             self.call.require_named(Some(privilege), text).await?;
         }
         let Some(own) = &self.names.before_views else { return Ok(()) };
@@ -197,8 +205,10 @@ impl Check<'_> {
             }
             for binding in &view.inputs {
                 let Some(input) = call.transaction.find_by_id(binding.id, &binding.name).await? else { continue };
-                reads.push((reader.clone(), input.entry.clone()));
-                views.push(input.entry);
+                if input.entry.kind() != Kind::Function {
+                    reads.push((reader.clone(), input.entry.clone()));
+                    views.push(input.entry);
+                }
             }
         }
         while reads

@@ -19,8 +19,9 @@ impl Writes {
             Command::CreateTable(_)
             | Command::CreateExternalTable(_)
             | Command::CreateView(_)
+            | Command::CreateFunction(_)
             | Command::CreateSchema { .. }
-            | Command::Drop(DropNames { kind: Kind::Table | Kind::View | Kind::Schema, .. })
+            | Command::Drop(DropNames { kind: Kind::Table | Kind::View | Kind::Schema | Kind::Function, .. })
             | Command::CopyFrom(_)
             | Command::Insert(_)
             | Command::Change(_)

@@ -21,6 +21,7 @@ const FILL: &str = "
     CREATE TABLE nested AS SELECT jsonb_build_object('fee', n * 1.50) AS more, ARRAY[n, NULL] AS list FROM generate_series(1, 9) n;
     CREATE CAPTURE listed AS SELECT more, unnest(list) FROM nested ALLOW (UPDATE nested SET list);
     CREATE VIEW rated AS SELECT customer, day, seconds * rate AS price FROM sales.calls JOIN customers USING (customer) JOIN plans USING (plan);
+    CREATE FUNCTION sales.rate_of(int) RETURNS numeric LANGUAGE sql AS 'SELECT rate FROM plans WHERE plan = $1';
     SET merge_limit_terms = 0;
     CREATE CAPTURE bills AS SELECT customer, sum(price) AS bill FROM rated GROUP BY 1
         ALLOW (UPDATE plans SET rate; UPDATE customers SET plan; DELETE FROM sales.calls);
@@ -32,7 +33,7 @@ const FILL: &str = "
     CREATE ROLE pricing;
     CREATE USER ada PASSWORD 'x' IN ROLE pricing;
     GRANT SELECT ON plans TO pricing";
-const QUESTIONS: [&str; 9] = [
+const QUESTIONS: [&str; 10] = [
     "WHAT IF (UPDATE nested SET list = list || 0) SELECT * FROM listed JOIN nested USING (more)",
     "SELECT * FROM sales.calls WHERE customer = 7",
     "SELECT day, sum(price) FROM rated GROUP BY 1",
@@ -42,6 +43,7 @@ const QUESTIONS: [&str; 9] = [
     "WHAT IF (DELETE FROM sales.calls WHERE seconds % 2 = 0 AND customer < 50) SELECT * FROM bills",
     "WHAT IF (UPDATE sales.calls SET seconds = day) SELECT * FROM signed",
     "SELECT name, owner, captured_at, cloned FROM whatif.captures",
+    "SELECT sum(sales.rate_of(plan)) FROM customers",
 ];
 
 /// Its first `sharing` nodes may use the folder.

@@ -77,6 +77,16 @@ fn totals_over_bills_on_one_node() {
 }
 
 #[test]
+fn recursive_queries_with_changes_on_a_cluster() {
+    without_differences(3, 2, 6000..6040, Shapes { recursive: true, with_changes: true, ..Shapes::default() });
+}
+
+#[test]
+fn functions_in_sql_on_one_node() {
+    without_differences(1, 4, 7000..7080, Shapes { functions: true, ..Shapes::default() });
+}
+
+#[test]
 fn a_case_that_takes_the_seldom_ways() {
     let report = without_differences(1, 1, 4245..4246, Shapes { bills: true, ..Shapes::default() });
     assert!(SELDOM_TAKEN.iter().all(|way| report.ways.contains_key(way)), "{report}");

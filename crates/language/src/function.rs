@@ -1,0 +1,207 @@
+//! Functions in SQL.
+//!
+//! A call is given its function's definition before it is bound, as a view's name is given its query. The definition goes in as a
+//! further argument, and the [binder](crate::bind) puts its body in the call's place:
+//!
+//! ```text
+//! gross(price)
+//! gross("as defined"('gross(net numeric, rate numeric DEFAULT 0.2) RETURNS numeric', net * (1 + rate), 0.2), price)
+//! ```
+//!
+//! So a capture's text has the definition that it was made with, and the tables of a body are found like any others. Only the binder
+//! knows the arguments' types, so a call is given all definitions of its name that could take so many.
+
+use std::fmt;
+
+use exact::{Function, Result, Type};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use sqlparser::tokenizer::Token;
+
+use crate::build::aggregate::AggregateFunction;
+use crate::parse::tokens::{closing_parenthesis, raw_tokens};
+use crate::syntax::{ANSWER_FUNCTIONS, start};
+use crate::{Mention, Name, Rewritten, quote, string_literal};
+
+/// Its arguments are the signature, the body, and the defaults.
+pub(crate) const DEFINITION: &str = "as defined";
+/// Stands for a definition inside itself. It has only the signature.
+pub(crate) const CYCLE: &str = "as being defined";
+
+/// The calls that the binder has a rule of its own for.
+const SPECIAL: &str = "array cube cume_dist current_date current_timestamp date dense_rank first_value float8 generate_series \
+    grouping int2 int4 int8 lag last_value lead localtimestamp make_interval mode now nth_value ntile percent_rank \
+    percentile_cont percentile_disc random rank rollup row row_number string_agg substr text transaction_timestamp unnest";
+
+/// `CREATE [OR REPLACE] FUNCTION`
+#[derive(Clone, Debug)]
+pub struct CreateFunction {
+    pub name: Name,
+    pub or_replace: bool,
+    pub signature: Signature,
+    /// `SELECT` and the definition. To bind it is to check the function.
+    pub query_text: String,
+}
+
+/// What a function takes and gives, and how it was written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Signature {
+    pub parameters: Vec<FunctionParameter>,
+    pub returns: Returns,
+    pub is_strict: bool,
+    /// `IMMUTABLE`, `STABLE` or `VOLATILE`. It is only shown, since a body has nothing volatile to call.
+    pub volatility: String,
+    /// As written.
+    pub body: String,
+    /// Whether that is a string. Then its names are looked up at each call, and nothing keeps them from being dropped.
+    pub is_quoted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FunctionParameter {
+    pub name: Option<String>,
+    pub ty: Type,
+    /// As written.
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Returns {
+    Value(Type),
+    SetOf(Type),
+    Table(Vec<(String, Type)>),
+}
+
+impl Signature {
+    /// The name of a function's entry, such as `sales.gross(numeric, numeric)`.
+    pub fn identity(&self, name: &str) -> String {
+        identity(name, &self.parameters)
+    }
+
+    /// Whether a call may have so many arguments.
+    pub fn takes(&self, count: usize) -> bool {
+        (self.parameters.len() - self.defaults()..=self.parameters.len()).contains(&count)
+    }
+
+    /// How many of its last parameters have one.
+    pub fn defaults(&self) -> usize {
+        self.parameters.iter().filter(|parameter| parameter.default.is_some()).count()
+    }
+
+    /// As between the parentheses of `CREATE FUNCTION`.
+    pub fn listed(&self, with_defaults: bool) -> String {
+        let listed = |FunctionParameter { name, ty, default }: &FunctionParameter| {
+            let default = default.as_ref().filter(|_| with_defaults).map(|default| format!("DEFAULT {default}"));
+            [name.as_deref().map(quote), Some(ty.name().to_owned()), default].into_iter().flatten().join(" ")
+        };
+        self.parameters.iter().map(listed).join(", ")
+    }
+
+    /// All that the binder needs, as a string.
+    fn heading(&self, name: &str) -> String {
+        let (name, strict) = (name.rsplit('.').next().unwrap_or_default(), if self.is_strict { " STRICT" } else { "" });
+        string_literal(&format!("{}({}) RETURNS {}{strict}", quote(name), self.listed(true), self.returns))
+    }
+
+    /// The argument that carries the definition.
+    pub(crate) fn definition(&self, name: &str, body: &str) -> String {
+        let defaults = self.parameters.iter().filter_map(|parameter| parameter.default.as_deref());
+        format!("{}({})", quote(DEFINITION), [&*self.heading(name), body].into_iter().chain(defaults).join(", "))
+    }
+
+    /// The same inside itself.
+    pub fn cycle(&self, name: &str) -> String {
+        format!("{}({})", quote(CYCLE), self.heading(name))
+    }
+}
+
+impl fmt::Display for Returns {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Returns::Value(ty) => f.write_str(ty.name()),
+            Returns::SetOf(ty) => write!(f, "SETOF {}", ty.name()),
+            Returns::Table(columns) => {
+                write!(
+                    f,
+                    "TABLE({})",
+                    columns.iter().map(|(name, ty)| format!("{} {}", quote(name), ty.name())).format(", ")
+                )
+            }
+        }
+    }
+}
+
+pub(crate) fn identity(name: &str, parameters: &[FunctionParameter]) -> String {
+    format!("{name}({})", parameters.iter().map(|parameter| parameter.ty.name()).format(", "))
+}
+
+/// The name in a function's [identity](Signature::identity).
+pub fn function_name(identity: &str) -> &str {
+    identity.rsplit_once('(').map_or(identity, |(name, _)| name)
+}
+
+/// Whether a call of this name is never one of a user's function.
+pub fn is_built_in(name: &str) -> bool {
+    AggregateFunction::named(name).is_some()
+        || SPECIAL.split(' ').chain(["as stored", DEFINITION, CYCLE]).any(|special| special == name)
+        || ANSWER_FUNCTIONS.contains(&name)
+        || ["pg_catalog.", "whatif."].iter().any(|schema| name.starts_with(schema))
+        || Function::named(name).is_ok()
+}
+
+/// A call of what may be a user's function, and has not been given a definition.
+#[derive(Clone, Debug)]
+pub struct FunctionCall {
+    pub name: Mention,
+    pub arguments: usize,
+    /// The position after its opening parenthesis.
+    pub(crate) inside: u32,
+}
+
+impl FunctionCall {
+    /// Those of one statement, in the order written. Its questions have their own.
+    pub fn all_in(statement: &str) -> Result<Vec<FunctionCall>> {
+        crate::parse::function_calls(statement)
+    }
+
+    /// Where these definitions go, and what is written there.
+    pub fn given(&self, definitions: &[String]) -> (u32, String) {
+        (self.inside, definitions.join(", ") + if self.arguments > 0 { ", " } else { "" })
+    }
+}
+
+/// A text as it was before its calls were given definitions.
+pub fn without_definitions(text: String) -> String {
+    if !text.contains(DEFINITION) {
+        return text;
+    }
+    let mut tokens = raw_tokens(&text).unwrap_or_default();
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    let (mut spans, mut at) = (vec![], 0);
+    while at + 1 < tokens.len() {
+        if matches!(&tokens[at].token, Token::Word(word) if [DEFINITION, CYCLE].contains(&&*word.value))
+            && tokens[at + 1].token == Token::LParen
+            && let Some(length) = closing_parenthesis(&tokens[at + 1..])
+        {
+            let mut next = at + length + 2;
+            next += usize::from(tokens.get(next).is_some_and(|it| it.token == Token::Comma));
+            spans.extend(tokens.get(next).map(|next| start(tokens[at].span)..start(next.span)));
+            at = next;
+        } else {
+            at += 1;
+        }
+    }
+    let is_kept = |(_, at): &(char, u32)| !spans.iter().any(|span| span.contains(at));
+    text.chars().zip(1..).filter(is_kept).map(|it| it.0).collect()
+}
+
+/// A body in which `$1` is a name, so that no statement takes it for its own placeholder.
+pub(crate) fn with_named_placeholders(body: &str) -> Result<String> {
+    let named = raw_tokens(body)?.into_iter().filter_map(|it| match it.token {
+        Token::Placeholder(name) if name[1..].parse::<usize>().is_ok() => {
+            Some((start(it.span)..it.span.end.column as u32, quote(&name)))
+        }
+        _ => None,
+    });
+    Ok(Rewritten::of_spans(body, named.collect()).text)
+}

@@ -1,0 +1,84 @@
+//! `CREATE FUNCTION`.
+
+use exact::{Code, Error, Result};
+use language::{Command, CreateFunction, Mention, Privilege, Signature, Statement, Table, is_built_in, is_temporary};
+use statement::Call;
+use tables::{Body, Entry, Grant, Kind, View};
+
+use crate::access;
+use crate::names::Resolver;
+use crate::outcome::Outcome;
+use crate::resolve::without_position;
+
+pub(crate) async fn create(call: &Call, resolver: Resolver<'_>, create: &CreateFunction) -> Result<Outcome> {
+    let CreateFunction { name, signature, .. } = create;
+    if is_built_in(&name.text) {
+        let refusal = Error::unsupported(format_args!("a function with the name of the built-in {}", name.text));
+        return Err(refusal.with_hint("Choose another name.").at(name.position));
+    }
+    let identity = signature.identity(&name.text);
+    let old = call.transaction.find(&identity).await?.map(|found| found.entry);
+    let mut entry = Entry::new(call.user.reference(), Table::of_fields(&identity, &[]), vec![], Body::Schema);
+    match &old {
+        Some(old) if create.or_replace => {
+            call.user.check_may_remove(old, Kind::Function)?;
+            check_replaces(signature, old.signature().expect("it is a function"))?;
+        }
+        Some(_) => return Err(Error::new(Code::new(b"42723"), format!("function {identity} already exists"))),
+        None => {
+            entry.annotations = Box::pin(call.admit_new(Kind::Function, &identity)).await?;
+            let to_all = Grant { grantee: None, privilege: Privilege::Execute, grantor: None, is_grantable: false };
+            entry.annotations.grants.add(to_all);
+        }
+    }
+    let resolver = Resolver { scenario: None, ..resolver };
+    let text = stored_text(call, resolver, create).await.map_err(without_position)?;
+    entry.body = Body::Function(signature.clone(), text);
+    let entry = match old {
+        Some(old) => entry.succeeding(&old),
+        None => entry,
+    };
+    // It is checked where it stands already, so as to tell whether it calls itself.
+    let with_it = call.transaction.frozen().await?;
+    with_it.put(entry.clone(), vec![]);
+    check(call, Resolver { transaction: &with_it, ..resolver }, &create.query_text).await.map_err(without_position)?;
+    call.transaction.put(entry, vec![]);
+    Ok(Outcome::Done("CREATE FUNCTION".into()))
+}
+
+/// Its definition with the schemas that its names have now.
+async fn stored_text(call: &Call, resolver: Resolver<'_>, create: &CreateFunction) -> Result<View> {
+    let statement = Statement::parse(&create.query_text)?;
+    let query = resolver.resolve(&statement, 0).await?.0.qualified.text.clone();
+    if is_temporary(&create.name.text) || Mention::all_in(&query)?.iter().any(|mention| is_temporary(&mention.name)) {
+        return Err(Error::unsupported("a function that is temporary, or reads what is"));
+    }
+    let mut text = View { dates: call.dates, is_written: true, ..call.transaction.view_of(query).await? };
+    text.inputs
+        .retain(|input| !create.signature.is_quoted && input.name != create.signature.identity(&create.name.text));
+    text.asked.clear();
+    Ok(text)
+}
+
+async fn check(call: &Call, resolver: Resolver<'_>, query: &str) -> Result<()> {
+    let statement = Statement::parse(query)?;
+    let (resolved, mut names) = resolver.resolve(&statement, 0).await?;
+    let command = &resolved.statement().command;
+    access::clear(call, command, &names).await?;
+    Box::pin(crate::questions::describe(resolver, resolved.statement(), &mut names, &[], 0)).await?;
+    let Command::Select { select, .. } = command else { unreachable!("it is a query") };
+    resolver.binder(&names.scope, &[]).fields(select).map(drop)
+}
+
+/// Whatever calls the old one must be able to call the new one.
+fn check_replaces(new: &Signature, old: &Signature) -> Result<()> {
+    let renamed =
+        old.parameters.iter().zip(&new.parameters).find(|(old, new)| old.name.is_some() && old.name != new.name);
+    let message = match renamed.and_then(|(old, _)| old.name.as_ref()) {
+        _ if new.returns != old.returns => "cannot change return type of existing function".to_owned(),
+        Some(name) => format!("cannot change name of input parameter \"{name}\""),
+        None if new.defaults() < old.defaults() => "cannot remove parameter defaults from existing function".to_owned(),
+        None => return Ok(()),
+    };
+    Err(Error::new(Code::new(b"42P13"), message).with_hint("Send DROP FUNCTION first."))
+}

@@ -1,0 +1,66 @@
+//! Users' functions. Each has an entry, whose name has the types of its parameters: `sales.gross(numeric, numeric)`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use language::{FunctionCall, Kind, Name, Signature, function_name};
+
+use crate::entry::{Body, Entry};
+use crate::records::Binding;
+use crate::transaction::Transaction;
+
+impl Entry {
+    /// Absent unless it is a function's.
+    pub fn signature(&self) -> Option<&Signature> {
+        if let Body::Function(signature, _) = &self.body { Some(signature) } else { None }
+    }
+}
+
+impl Transaction {
+    /// All that have this name.
+    pub async fn functions_named(&self, name: &str) -> Result<Vec<Arc<Entry>>> {
+        let (snapshot, prefix) = (self.snapshot().await?, format!("{name}("));
+        let mut names: BTreeSet<_> =
+            snapshot.starting_with(&prefix).chain(snapshot.in_doubt()).map(str::to_owned).collect();
+        names.extend(self.state.lock().changes.keys().cloned());
+        let mut functions = vec![];
+        for identity in names.iter().filter(|identity| identity.starts_with(&prefix) && function_name(identity) == name)
+        {
+            let found = self.find(identity).await?.map(|found| found.entry);
+            functions.extend(found.filter(|entry| entry.kind() == Kind::Function));
+        }
+        Ok(functions)
+    }
+
+    /// The name of the entry that a statement means, which may have left the types out.
+    pub async fn function_meant(&self, name: &Name) -> Result<String> {
+        match &self.functions_named(&name.text).await?[..] {
+            [] => Ok(name.text.clone()),
+            [only] => Ok(only.table.name.clone()),
+            _ => Err(Error::new(Code::new(b"42725"), format!("function name \"{}\" is not unique", name.text))
+                .with_hint("List the types of its parameters.")
+                .at(name.position)),
+        }
+    }
+
+    /// Those that a call could mean, whatever the types of its arguments.
+    pub(crate) async fn functions_for(&self, call: &FunctionCall) -> Result<Vec<Arc<Entry>>> {
+        let mut functions = self.functions_named(&call.name.name).await?;
+        functions.retain(|entry| entry.signature().is_some_and(|signature| signature.takes(call.arguments)));
+        Ok(functions)
+    }
+
+    /// The same for all calls of a query that is to be stored.
+    pub(crate) async fn bind_functions(&self, query: &str) -> Result<Vec<Binding>> {
+        let mut bindings: Vec<Binding> = vec![];
+        for call in FunctionCall::all_in(query)? {
+            for function in self.functions_for(&call).await? {
+                if bindings.iter().all(|known| known.id != function.id) {
+                    bindings.push(Binding { name: function.table.name.clone(), id: function.id, columns: vec![] });
+                }
+            }
+        }
+        Ok(bindings)
+    }
+}
