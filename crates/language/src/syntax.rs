@@ -443,7 +443,9 @@ impl Condition {
             return vec![(self.0.to_string(), self.clone())];
         }
         let conjuncts = crate::bind::naming::operands_of(&self.0, &ast::BinaryOperator::And).into_iter();
-        conjuncts.map(|conjunct| (conjunct.to_string(), Condition(Arc::new(conjunct.clone())))).collect()
+        conjuncts
+            .map(|conjunct| (crate::without_definitions(conjunct.to_string()), Condition(Arc::new(conjunct.clone()))))
+            .collect()
     }
 }
 

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Dates, Error, Result};
-use language::{Command, CreateScenario, CreateView, Mention, Qualifier, Rewritten, Statement, is_temporary};
+use language::{
+    Command, CreateScenario, CreateView, Mention, Qualifier, Rewritten, Statement, is_temporary, without_definitions,
+};
 use tables::{Entry, RoleRef, SearchPath, Transaction};
 
 use crate::long_names::not_stored;
@@ -38,7 +40,8 @@ impl Resolved<'_> {
         if self.steps.is_empty() {
             return error;
         }
-        self.in_original(error)
+        let (message, hint) = (without_definitions(error.message), error.hint.map(without_definitions));
+        self.in_original(Error { message, hint, ..error })
     }
 
     /// An error in the text that the steps so far have made, as one in what the client sent.

@@ -136,7 +136,9 @@ impl Binder<'_> {
             KeyEqualities::Written(mut conjuncts) => {
                 let (written, on) = conjuncts.iter().map(|each| (each.written.clone(), each.bound.clone())).unzip();
                 let keys = key_equalities(&mut conjuncts, ours, theirs, &[], &self.subqueries).into_iter();
-                let keys = keys.filter_map(|key| Some((looked_up(&key, theirs)?.to_string(), our_side(&key.bound)?)));
+                let keys = keys.filter_map(|key| {
+                    Some((crate::without_definitions(looked_up(&key, theirs)?.to_string()), our_side(&key.bound)?))
+                });
                 (OperatorLabel::Conjuncts(written), keys.collect(), on)
             }
         };
@@ -161,5 +163,5 @@ fn compared(written: &ast::Expr, bound: &Expr) -> Option<(String, Expr)> {
     let Expr::Call { function, args, .. } = bound else { return None };
     let mut varying = args.iter().filter(|side| function.is_comparison() && !side.columns().is_empty());
     let (Some(value), None) = (varying.next(), varying.next()) else { return None };
-    Some((subject(written, bound)?.to_string(), value.clone()))
+    Some((crate::without_definitions(subject(written, bound)?.to_string()), value.clone()))
 }
