@@ -24,7 +24,7 @@ PostgreSQL runs until its disk is full. Here the statement gets `53400` after 10
 
 ## PostgreSQL's own tests
 
-Its `with.sql` of version 15 has 303 statements besides those of transactions. Each was sent to both, with temporary tables made lasting. This was before arrays and functions came.
+Its `with.sql` of version 15 has 303 statements besides those of transactions. Each was sent to both, with temporary tables made lasting. This was before arrays and functions came, and before `SEARCH` and `CYCLE` were refused by name.
 
 | Outcome | Statements |
 |---|--:|
