@@ -76,14 +76,26 @@ fn totals_over_bills_on_one_node() {
     agrees_with_postgresql(1, 4, 4000..4150, Shapes { bills: true, ..Shapes::default() });
 }
 
+/// Or refusals and errors would pass for agreement.
+fn mostly_has_rows(report: Report) {
+    let answered = report.count(|step, verdict| step == Step::PlainQuery && *verdict == Verdict::SameRows);
+    assert!(answered * 2 > report.cases, "{report}");
+    println!("{report}");
+}
+
 #[test]
 fn recursive_queries_with_changes_on_a_cluster() {
-    without_differences(3, 2, 6000..6040, Shapes { recursive: true, with_changes: true, ..Shapes::default() });
+    mostly_has_rows(without_differences(
+        3,
+        2,
+        6000..6040,
+        Shapes { recursive: true, with_changes: true, ..Shapes::default() },
+    ));
 }
 
 #[test]
 fn functions_in_sql_on_one_node() {
-    without_differences(1, 4, 7000..7080, Shapes { functions: true, ..Shapes::default() });
+    mostly_has_rows(without_differences(1, 4, 7000..7080, Shapes { functions: true, ..Shapes::default() }));
 }
 
 #[test]
