@@ -34,7 +34,6 @@ pub struct Entry {
 
 /// What only one kind of entry has.
 #[derive(Clone, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "an entry has one, and is behind an `Arc`")]
 pub enum Body {
     Table(Version),
     /// What it was made from, and its polynomials.
