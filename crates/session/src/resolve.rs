@@ -77,7 +77,10 @@ impl Resolved<'_> {
         let mut used = vec![];
         let rewritten =
             transaction.write_out(&self.qualified.text, dates, &mut used).await.map_err(without_position)?;
-        if !used.is_empty() && matches!(self.qualified.command, Command::CreateTable(_) | Command::AlterTable(_)) {
+        if !rewritten.is_changed() {
+            return Ok(used);
+        } else if !used.is_empty() && matches!(self.qualified.command, Command::CreateTable(_) | Command::AlterTable(_))
+        {
             return Err(Error::unsupported("a user's function in the definition of a table"));
         }
         self.over_tables = Some(Statement::parse(&rewritten.text).map_err(without_position)?);
