@@ -33,6 +33,10 @@ impl Bands {
         self.are_sums.len()
     }
 
+    pub fn is_sum(&self, word: usize) -> bool {
+        self.are_sums[word]
+    }
+
     /// Takes in some rows, whose groups are below `count`.
     pub fn add<'a>(&mut self, groups: &[u32], count: usize, word: impl Fn(usize) -> &'a [f64]) {
         for (band, (are_sums, by_group)) in self.are_sums.chunks(WIDTH_MAX).zip(&mut self.by_group).enumerate() {

@@ -9,6 +9,7 @@ use super::compile::{Compiler, Number};
 use super::emit::{FloatColumn, Low};
 use super::grain::Grain;
 use super::operation::Operation;
+use super::steps::Table;
 use crate::kernel::{self, Digits, lanes};
 use crate::{Column, Expr, Type, Vector};
 
@@ -76,6 +77,16 @@ impl Outline {
         let (min, max) = self.digits;
         let fits = |base: &i128| *base <= min && max - base < u32::MAX.into();
         Bounded::of_integers(self.digits).is_exact().then(|| [0, min].into_iter().find(fits))?.map(|base| base as i64)
+    }
+
+    /// As [`Table::whole`].
+    fn whole(&self, part: Part) -> Option<(i64, i64, bool)> {
+        let (range, nullable) = match part {
+            Part::Digits => (self.digits, self.nullable),
+            Part::Places => (self.places, false),
+            Part::Low => return None,
+        };
+        Bounded::of_integers(range).is_exact().then_some((range.0 as i64, range.1 as i64, nullable))
     }
 
     /// Of a type that fixes the places.
@@ -196,7 +207,7 @@ impl Compiler<'_> {
                     if part != Part::Low && table.iter().zip(0..).all(|(value, place)| *value == f64::from(place)) {
                         return places;
                     }
-                    steps.look_up(table.clone(), places)
+                    steps.look_up(Table { values: table.clone(), whole: floats.outline.whole(part) }, places)
                 })
             }
         };

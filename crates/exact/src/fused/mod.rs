@@ -37,6 +37,7 @@ mod running;
 mod schedule;
 mod set;
 mod steps;
+mod streaks;
 mod stretches;
 mod temporal;
 mod totals;

@@ -1,13 +1,11 @@
 //! Passes over tiles of floats, and the interpreter of those that are single steps.
 
-use arrow::buffer::ScalarBuffer;
-
 use super::grain::{self, Grain, Mask, SLACK_ROWS, TILE_ROWS, narrow, narrow_mut};
 use super::input::Feed;
 use super::native::Loop;
 use super::operation::Operation;
 use super::set::Set;
-use super::steps::{Step, Verdict};
+use super::steps::{Step, Table, Verdict};
 use super::{running, stretches};
 use crate::kernel::lanes;
 
@@ -21,7 +19,7 @@ pub(super) enum Pass {
 /// Passes in an order in which they can be run, and the tiles that they work in.
 pub(super) struct Program {
     passes: Vec<Pass>,
-    tables: Vec<ScalarBuffer<f64>>,
+    tables: Vec<Table>,
     sets: Vec<Set>,
     tiles: Vec<Tile>,
     outputs: Vec<(usize, Grain)>,
@@ -56,7 +54,7 @@ impl Tile {
 impl Program {
     pub fn new(
         passes: Vec<Pass>,
-        (tables, sets): (Vec<ScalarBuffer<f64>>, Vec<Set>),
+        (tables, sets): (Vec<Table>, Vec<Set>),
         tiles: Vec<Tile>,
         outputs: Vec<(usize, Grain)>,
         verdicts: Vec<Verdict>,
@@ -79,6 +77,11 @@ impl Program {
     pub fn output(&self, index: usize) -> &[f64] {
         let (tile, grain) = self.outputs[index];
         &self.tiles[tile].0[..self.lens[grain as usize]]
+    }
+
+    /// The same, and after those some that mean nothing.
+    pub fn padded_output(&self, index: usize) -> &[f64] {
+        &self.tiles[self.outputs[index].0].0
     }
 }
 
@@ -125,7 +128,7 @@ lanes::vectorised! {
                 Running { is_sum } => grain::running(out, &a[..padded], is_sum),
                 SoFar { is_sum: true } => running::so_far::<true>(out, a, b, len),
                 SoFar { .. } => running::so_far::<false>(out, a, b, len),
-                LookUp(table) => grain::look_up(&mut out[..padded], a, &tables[table]),
+                LookUp(table) => grain::look_up(&mut out[..padded], a, &tables[table].values),
                 Member(set) => sets[set].test(&mut out[..len], a),
                 operation => operation.apply(&mut out[..padded], [&a[..padded], &b[..padded], &c[..padded]]),
             }

@@ -22,12 +22,24 @@ pub(super) struct Steps {
     pub all: Vec<Step>,
     /// Those that count whether or not an output depends on them: checks and filters.
     pub required: Vec<usize>,
-    pub tables: Vec<ScalarBuffer<f64>>,
+    pub tables: Vec<Table>,
     pub sets: Vec<Set>,
     /// The steps whose latest arguments are the same form a list. Here is the last of those without any, and then by argument.
     last_after: Vec<Option<usize>>,
     /// By step, the one before it in its list.
     earlier_alike: Vec<Option<usize>>,
+}
+
+pub(super) struct Table {
+    pub values: ScalarBuffer<f64>,
+    /// If all are known to be whole numbers: a range that has them, and whether any may be NULL.
+    pub whole: Option<(i64, i64, bool)>,
+}
+
+impl FromIterator<f64> for Table {
+    fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Table {
+        Table { values: values.into_iter().collect(), whole: None }
+    }
 }
 
 /// Where some truths are false, a row is rejected, or else doubtful.
@@ -53,7 +65,7 @@ impl Steps {
     }
 
     /// The one that a step looks up in, if any.
-    pub fn table(&self, step: usize) -> Option<&ScalarBuffer<f64>> {
+    pub fn table(&self, step: usize) -> Option<&Table> {
         if let Operation::LookUp(table) = self.all[step].operation { Some(&self.tables[table]) } else { None }
     }
 
@@ -75,8 +87,8 @@ impl Steps {
     }
 
     /// A table's values at the places that a step gives.
-    pub fn look_up(&mut self, table: ScalarBuffer<f64>, places: usize) -> usize {
-        let places = self.add(Operation::Place((table.len() - 1) as f64), &[places]);
+    pub fn look_up(&mut self, table: Table, places: usize) -> usize {
+        let places = self.add(Operation::Place((table.values.len() - 1) as f64), &[places]);
         self.tables.push(table);
         self.add(Operation::LookUp(self.tables.len() - 1), &[places])
     }

@@ -4,6 +4,7 @@ use super::bounded::Bounded;
 use super::compile::{Compiler, Number};
 use super::emit::{Emitter, FloatColumn};
 use super::operation::Operation;
+use super::steps::Table;
 use crate::calendar::{DAY, HOUR, MINUTE, Unit};
 use crate::kernel::Duration;
 use crate::{Expr, Function, Rounding, Type, Value};
@@ -103,8 +104,9 @@ impl Emitter {
     fn looked_up(&mut self, values: &[i64], places: FloatColumn) -> FloatColumn {
         let ((least, most), step) = (crate::lanes::extremes(values), self.step_of(places));
         let table = crate::lanes::map(values, |value| value as f64);
-        let found =
-            FloatColumn::of_step(Bounded::of_integers((least.into(), most.into())), || self.steps.look_up(table, step));
+        let found = FloatColumn::of_step(Bounded::of_integers((least.into(), most.into())), || {
+            self.steps.look_up(Table { values: table, whole: Some((least, most, false)) }, step)
+        });
         let is_null = self.is_null(places);
         self.choose(is_null, FloatColumn::NULL, found)
     }

@@ -26,6 +26,7 @@ use super::pass::Kernel;
 use super::program::Program;
 use super::schedule::Engine;
 use super::steps::Verdict;
+use super::streaks::Streaks;
 use super::unpack::{self, Band, Lane};
 use crate::kernel::{Digits, Number, lanes};
 use crate::{Aggregate, Fold, Numeric, Result, Rounding, Type, Value, Vector};
@@ -51,6 +52,7 @@ pub struct Totals {
     rows: Lane,
     aggregates: Vec<Option<(Form, Type)>>,
     is_by_cell: bool,
+    streaks: Streaks,
     groups: Vec<u32>,
 }
 
@@ -144,6 +146,7 @@ impl Kernel<'_> {
             rows,
             aggregates,
             is_by_cell,
+            streaks: Streaks::default(),
             groups: vec![],
         })
     }
@@ -295,8 +298,16 @@ impl Totals {
     /// and tells how many there now are.
     pub fn add(&mut self, rows: usize, feed: Feed, number: &mut dyn FnMut(&[u64], &mut Vec<u32>) -> usize) -> Mask {
         self.program.run(rows, feed);
-        let count = number(words(self.program.output(0)), &mut self.groups);
-        self.bands.add(&self.groups, count, |word| self.program.output(1 + word));
+        let Totals { program, bands, streaks, groups, .. } = self;
+        if streaks.find(words(program.output(0))) {
+            (0..bands.width())
+                .for_each(|word| streaks.reduce(word, program.padded_output(1 + word), bands.is_sum(word)));
+            let count = number(&streaks.slots, groups);
+            bands.add(groups, count, |word| streaks.word(word));
+        } else {
+            let count = number(words(program.output(0)), groups);
+            bands.add(groups, count, |word| program.output(1 + word));
+        }
         self.program.doubtful
     }
 

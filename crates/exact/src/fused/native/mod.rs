@@ -114,16 +114,16 @@ mod tests {
 
     use crate::fused::grain::{Grain, TILE_ROWS, narrow_mut};
     use crate::fused::operation::Operation::{self, *};
-    use crate::fused::steps::Steps;
+    use crate::fused::steps::{Steps, Table};
     use crate::{Column, Engine, Part, Rounding, Type};
 
-    fn table(rng: &mut StdRng, len: usize) -> Vec<f64> {
+    fn table(rng: &mut StdRng, len: usize) -> Table {
         let (bits, nulls, unit) =
             (rng.random_range(0..53), rng.random_bool(0.3), [1.0, 1.0, 0.5][rng.random_range(0..3)]);
         let bits = if rng.random() { bits % 4 } else { bits };
         let value =
             |_| if nulls && rng.random() { f64::NAN } else { (rng.random_range(0..=1_i64 << bits) - 3) as f64 * unit };
-        (0..len).map(value).collect()
+        Table { whole: (unit == 1.0).then_some((-3, (1 << bits) - 3, nulls)), ..(0..len).map(value).collect() }
     }
 
     /// With how many arguments it takes.
@@ -167,7 +167,7 @@ mod tests {
             values.push(steps.add(operation, &args));
             if rng.random_bool(0.1) {
                 let (len, places) = (rng.random_range(1..80) * rng.random_range(1..9), values[rng.random_range(0..5)]);
-                (0..rng.random_range(1..5)).for_each(|_| values.push(steps.look_up(table(rng, len).into(), places)));
+                (0..rng.random_range(1..5)).for_each(|_| values.push(steps.look_up(table(rng, len), places)));
             }
         }
         let floats = values.len();

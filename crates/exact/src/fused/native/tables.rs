@@ -14,7 +14,8 @@ use arrow::buffer::ScalarBuffer;
 use super::assemble::{Id, Kind};
 use super::encode::*;
 use super::lower::Lowering;
-use crate::kernel::{float, lanes, whole};
+use crate::fused::steps::Table;
+use crate::kernel::{lanes, whole};
 
 /// Two vectors of a table are looked up in by one instruction. Up to so many words, that beats loading each.
 const PERMUTED: usize = 16;
@@ -34,12 +35,12 @@ struct Field<'a> {
 
 impl Lowering {
     /// The values of some tables of one length at these places, which will be needed for about so many rows.
-    pub fn look_up(&mut self, tables: &[&ScalarBuffer<f64>], places: Id, rows: usize) -> Vec<Id> {
+    pub fn look_up(&mut self, tables: &[&Table], places: Id, rows: usize) -> Vec<Id> {
         let (mut found, mut entries) = (vec![0; tables.len()], Vec::<Vec<(usize, Field)>>::new());
         for (at, &table) in tables.iter().enumerate() {
-            let packs = table.len() > PERMUTED && table.len() * USES_AN_ENTRY_MIN <= rows;
+            let packs = table.values.len() > PERMUTED && table.values.len() * USES_AN_ENTRY_MIN <= rows;
             let Some(field) = packs.then(|| field(table)).flatten() else {
-                found[at] = self.word_at(table, places);
+                found[at] = self.word_at(&table.values, places);
                 continue;
             };
             match entries.iter_mut().find(|fields| bits(fields) + field.bits <= u64::BITS) {
@@ -125,27 +126,14 @@ fn bits(fields: &[(usize, Field)]) -> u32 {
     fields.iter().map(|(_, field)| field.bits).sum()
 }
 
-/// None unless unpacking would give back every value, bit for bit.
-fn field(values: &[f64]) -> Option<Field<'_>> {
-    let (least, most, nullable) = survey(values).filter(|(least, most, _)| least <= most)?;
+/// None unless its values are known to be small whole numbers.
+fn field(table: &Table) -> Option<Field<'_>> {
+    let (values, (least, most, nullable)) = (&table.values[..], table.whole?);
     let bits = u64::BITS - most.abs_diff(least).checked_add(nullable.into())?.max(1).leading_zeros();
     (least.unsigned_abs().max(most.unsigned_abs()) < 1 << 50).then_some(Field { values, least, nullable, bits })
 }
 
 lanes::vectorised! {
-    /// The least, the greatest, and whether any is NULL. None if one is no whole number.
-    fn survey(values: &[f64]) -> Option<(i64, i64, bool)> {
-        let (mut least, mut most, mut nulls, mut others) = (i64::MAX, i64::MIN, 0, 0);
-        for &value in values {
-            let (is_null, number) = (value.to_bits() == f64::NAN.to_bits(), whole(value));
-            least = least.min(if is_null { i64::MAX } else { number });
-            most = most.max(if is_null { i64::MIN } else { number });
-            nulls |= u64::from(is_null);
-            others |= if is_null { 0 } else { float(number).to_bits() ^ value.to_bits() };
-        }
-        (others == 0).then_some((least, most, nulls != 0))
-    }
-
     fn pack(words: &mut [f64], values: &[f64], least: i64, ones: u64, shift: u32) {
         for (word, &value) in words.iter_mut().zip(values) {
             let distance = if value.is_nan() { ones } else { whole(value).wrapping_sub(least) as u64 };
