@@ -13,6 +13,11 @@ use super::steps::Table;
 use crate::kernel::{self, Digits, lanes};
 use crate::{Column, Expr, Type, Vector};
 
+/// So many values mostly show that some quotients do not end.
+const TRIED_ROWS: usize = 32;
+/// Below this, a quotient's float is off by less than one.
+const NEAR_QUOTIENT_MAX: f64 = (1_u64 << 48) as f64;
+
 /// What a column is, to a program.
 pub enum Definition {
     /// It is fed.
@@ -148,14 +153,21 @@ impl Floats {
 /// Quotients that end, such as those by 100, are exact as floats once they are rid of the zeros that follow.
 fn without_zeros(number: kernel::Number) -> kernel::Number {
     let Digits::Wide(values) = &number.digits else { return number };
+    let divided = |values: &[i128], unit: i128| {
+        let inverse = (unit as f64).recip();
+        let digits = lanes::map(values, move |value| kernel::whole(to_float(value) * inverse));
+        // The product is then less than a unit off, so the low bits settle it.
+        let is_near = |value: i128| to_float(value).abs() < unit as f64 * NEAR_QUOTIENT_MAX;
+        let ends = |(value, digits): (&i128, &i64)| match i64::try_from(unit) {
+            Ok(unit) if is_near(*value) => digits.wrapping_mul(unit) == *value as i64,
+            _ => unit.checked_mul((*digits).into()) == Some(*value),
+        };
+        values.iter().zip(&digits).all(ends).then_some(digits)
+    };
     let fewer = |scale: u16| {
         let unit = 10_i128.checked_pow(number.scale.checked_sub(scale)?.into())?;
-        let inverse = (unit as f64).recip();
-        let digits = values.iter().map(|&value| {
-            let digits = kernel::whole(to_float(value) * inverse);
-            (unit.checked_mul(digits.into()) == Some(value)).then_some(digits)
-        });
-        let digits = Digits::from_narrow(digits.collect::<Option<Vec<_>>>()?.into());
+        divided(&values[..values.len().min(TRIED_ROWS)], unit)?;
+        let digits = Digits::from_narrow(divided(values, unit)?);
         Some(kernel::Number { digits, scale, places: number.places.clone() })
     };
     [2, 4, 8].into_iter().find_map(fewer).unwrap_or_else(|| number.clone())
