@@ -67,15 +67,6 @@ impl Program {
         self.passes.iter().any(|pass| matches!(pass, Pass::Loop { .. }))
     }
 
-    /// See [`Loop::expect`].
-    pub fn expect(&mut self, mut lines: &[u64]) {
-        for pass in &mut self.passes {
-            if let Pass::Loop { code, .. } = pass {
-                code.expect(&mut lines);
-            }
-        }
-    }
-
     /// Runs on so many rows, of which there is at least one and at most a tile.
     pub fn run(&mut self, rows: usize, feed: Feed) {
         governor::checkpoint();

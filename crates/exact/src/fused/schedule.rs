@@ -154,7 +154,7 @@ impl Schedule<'_> {
             nodes[step] = Some(lowering.step(all[step].operation, args, (tiles, self.tile_of[step])));
         }
         let running = steps.iter().filter(|step| matches!(all[**step].operation, Operation::Running { .. }));
-        let code = lowering.finish(all[steps[0]].grain == Grain::Row)?;
+        let code = lowering.finish()?;
         Some(Pass::Loop {
             code,
             grain: all[steps[0]].grain,

@@ -288,11 +288,6 @@ impl Totals {
         self.bands.width()
     }
 
-    /// Tells it the addresses of some cache lines that later tiles will be fed from. It asks for them as it computes the next.
-    pub fn expect(&mut self, lines: &[u64]) {
-        self.program.expect(lines);
-    }
-
     /// The slots of a tile's rows, which it does not add. That of a doubtful row may be wrong.
     pub fn slots(&mut self, rows: usize, feed: Feed) -> &[u64] {
         self.program.run(rows, feed);

@@ -116,10 +116,8 @@ fn add_by_kernel(
     'attempt: for ties in [Ties::Doubtful, Ties::Settled] {
         let Some((mut totals, mut sources)) = compile(aggregates, ties) else { break };
         let (mut doubtful, mut doubts, mut seen, mut claimed) = (vec![], 0, 0, 0);
-        let (mut tiles, mut lines) = (frame.tiles(), vec![]);
+        let mut tiles = frame.tiles();
         while let Some(tile @ Tile { rows, .. }) = tiles.advance() {
-            sources.lines_after(&tile, &mut lines);
-            totals.expect(&lines);
             let own = totals.add(rows, &mut sources.feed(&tile), &mut |slots, ids| groups.slots.number(slots, ids));
             let before = doubtful.len();
             tile.select(&own, &mut doubtful);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use exact::{Column, Data, Definition, Digit, Floats, Grain, Kernel, Outline, Part, TILE_ROWS, Ties, Type, Vector};
+use exact::{Column, Data, Definition, Digit, Floats, Grain, Kernel, Outline, Part, Ties, Type, Vector};
 
 use super::codes::Cursor;
 use super::{ByRow, Codes, Frame, FrameOperator, grains};
@@ -18,10 +18,6 @@ const NARROW_MAX: u64 = 1 << 50;
 const GAPS_ONE_IN: usize = 4;
 /// The name by which it knows whether a row is wanted. No plan has so many columns, and no frame so many dimensions.
 const IS_WANTED: Column = Column { id: u32::MAX / 2, ty: Type::Bool };
-
-/// A kernel asks for what lies so far ahead, which is further than unpacking does.
-const BLOCKS_AHEAD: usize = 3;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// A nested dimension's values are copied to the rows of the outer one if each of those is looked up so often.
 const USES_A_COPY_MIN: f32 = 2.0;
@@ -179,31 +175,6 @@ impl Sources<'_> {
             Source::Integers(digits, None) => strips::read(tile, out, |strips, out| convert(digits, strips, out)),
             Source::Floats(floats) => {
                 strips::read(tile, out, |strips, out| strips::copy(floats.part(part), strips, out, |same| same));
-            }
-        }
-    }
-
-    /// Lists the cache lines that a later tile is read from, if it is likely to be a whole block as this one is.
-    pub fn lines_after(&self, tile: &Tile, lines: &mut Vec<u64>) {
-        fn add<T>(values: &[T], lines: &mut Vec<u64>) {
-            let start = values.as_ptr().addr() as u64;
-            lines.extend(
-                (0..size_of_val(values).div_ceil(CACHE_LINE_BYTES) as u64)
-                    .map(|at| start + at * CACHE_LINE_BYTES as u64),
-            );
-        }
-        fn rows_of<T>(values: &[T], block: usize) -> &[T] {
-            values.chunks(TILE_ROWS).nth(block).unwrap_or_default()
-        }
-        lines.clear();
-        let Some(block) = tile.block.map(|own| own + BLOCKS_AHEAD) else { return };
-        for (_, source) in &self.0 {
-            match source {
-                Source::Codes(Codes::Stored(codes), Grain::Row, _) => add(codes.bytes_of(block), lines),
-                Source::Codes(Codes::Memory(codes), ..) => add(rows_of(codes, block), lines),
-                Source::Stored(stored, ..) => add(stored.values.bytes_of(block), lines),
-                Source::Integers(digits, _) => add(rows_of(digits, block), lines),
-                _ => {}
             }
         }
     }

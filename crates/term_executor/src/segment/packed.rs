@@ -274,11 +274,6 @@ impl Packed {
         (Bits::new(block.min, low), Bits::new(0, high))
     }
 
-    /// Those of a block, or none if it is past the last.
-    pub fn bytes_of(&self, index: usize) -> &[u8] {
-        self.blocks().get(index).map_or(&[], |block| self.stripes(block).as_flattened())
-    }
-
     /// None unless the block is one plane of distances.
     #[inline(always)]
     pub fn bits(&self, index: usize) -> Option<Bits<'_>> {

@@ -8,12 +8,10 @@ use iced_x86::Register;
 use super::Pool;
 use super::encode::Operand::*;
 use super::encode::*;
-use crate::fused::grain::{RANKED_VECTORS, SLACK_ROWS, TILE_ROWS};
+use crate::fused::grain::{RANKED_VECTORS, SLACK_ROWS};
 use crate::fused::program::Tile;
 
 const WAYS: u8 = 2;
-/// How many a loop makes for a tile.
-pub const TURNS: usize = TILE_ROWS / (8 * WAYS as usize);
 /// The first registers hold a node's constant arguments. Each *seat* after them has a register for each way.
 const ARGS_MAX: usize = 4;
 const SEATS: usize = (32 - ARGS_MAX) / WAYS as usize;
@@ -57,11 +55,6 @@ pub enum Kind {
     Permute(u32),
     /// Likewise a table whose address lies there.
     Gather(u32),
-    /// Asks for the cache line whose address lies here in the pool, among so many for each turn.
-    Prefetch {
-        offset: u32,
-        lines: u8,
-    },
     Store(u32),
     /// Stores a, combined with the vector that was stored before it.
     StoreRunning(u32, Opcode),
@@ -86,8 +79,7 @@ pub fn assemble(nodes: &[Node], pool: &mut Pool) -> Code {
     const { assert!(SLACK_ROWS.is_multiple_of(8 * WAYS as usize)) };
     let mut last_readers = vec![None; nodes.len()];
     for (id, node) in nodes.iter().enumerate().rev() {
-        let stores =
-            matches!(node.kind, Kind::Store(_) | Kind::StoreRunning(..) | Kind::StoreBits(..) | Kind::Prefetch { .. });
+        let stores = matches!(node.kind, Kind::Store(_) | Kind::StoreRunning(..) | Kind::StoreBits(..));
         if stores || last_readers[id].is_some() {
             let read = node.args.into_iter().flatten().map(usize::from);
             read.chain([id]).for_each(|arg| _ = last_readers[arg].get_or_insert(id));
@@ -238,11 +230,6 @@ impl Assembler<'_> {
                         code.emit(VINSERTF64X2.with(pair as u8), [out, out, both]);
                     }
                 }
-            }
-            Kind::Prefetch { .. } if way > 0 => {}
-            Kind::Prefetch { offset, lines } => {
-                code.emit(MOV, [Word(SCRATCH), Memory { base: POOL, index: ROW, scale: lines / WAYS, offset }]);
-                code.emit(PREFETCHT1, [Memory { base: SCRATCH, index: Register::None, scale: 1, offset: 0 }]);
             }
             Kind::Store(tile) => code.emit(VMOVUPD_STORE, [in_tile(tile, ROW, 8, 8 * vector), a]),
             Kind::StoreRunning(tile, opcode) => {

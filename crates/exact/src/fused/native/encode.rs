@@ -50,7 +50,6 @@ pub const VFMADD213PD: Opcode = opcode(EVEX_Vfmadd213pd_zmm_k1z_zmm_zmmm512b64_e
 pub const AND_THEN_OR: Opcode = opcode(EVEX_Vpternlogq_zmm_k1z_zmm_zmmm512b64_imm8).with(0xEA);
 pub const VGATHERQPD: Opcode = opcode(EVEX_Vgatherqpd_zmm_k1_vm64z);
 pub const KXNORB: Opcode = opcode(VEX_Kxnorb_kr_kr_kr);
-pub const PREFETCHT1: Opcode = opcode(Prefetcht1_m8);
 pub const KMOVB: Opcode = opcode(VEX_Kmovb_m8_kr);
 pub const MOV: Opcode = opcode(Mov_r64_rm64);
 

@@ -4,19 +4,13 @@ use std::collections::HashMap;
 
 use arrow::buffer::ScalarBuffer;
 
-use super::assemble::{Id, Kind, Node, TURNS, assemble};
+use super::assemble::{Id, Kind, Node, assemble};
 use super::encode::*;
 use super::{Loop, Pool, executable};
 use crate::fused::operation::Operation;
 use crate::{Rounding, draw};
 
 const SIGN: u64 = 1 << 63;
-/// A turn asks for a cache line for so many of its nodes, within these bounds.
-const NODES_A_LINE: usize = 8;
-const LINES_MIN: usize = 2;
-const LINES_MAX: usize = 8;
-/// What it asks for until it is told of something else.
-static NOTHING: u8 = 0;
 
 /// A test, and its two operands.
 pub(super) type Condition = (Opcode, Id, Id);
@@ -43,18 +37,10 @@ pub(in crate::fused) fn knows(operation: Operation) -> bool {
 }
 
 impl Lowering {
-    /// If it runs for each row, it [prefetches](Loop::expect) as many lines as its work can hide.
-    pub fn finish(mut self, is_by_row: bool) -> Option<Loop> {
-        let lines = if is_by_row { (self.nodes.len() / NODES_A_LINE).min(LINES_MAX) } else { 0 };
-        let lines = if lines < LINES_MIN { 0 } else { 1 << lines.ilog2() };
-        let offset = self.pool.add(&vec![std::ptr::from_ref(&NOTHING).addr() as u64; lines * TURNS]);
-        for line in 0..lines as u32 {
-            self.node(Kind::Prefetch { offset: offset + 8 * line, lines: lines as u8 }, &[]);
-        }
-        let expected = offset as usize / 8..offset as usize / 8 + lines * TURNS;
+    pub fn finish(mut self) -> Option<Loop> {
         Id::try_from(self.nodes.len()).ok()?;
         let code = executable(assemble(&self.nodes, &mut self.pool))?;
-        Some(Loop { code, pool: self.pool, expected, tiles: self.tiles, _tables: self.tables })
+        Some(Loop { code, pool: self.pool, tiles: self.tiles, _tables: self.tables })
     }
 
     pub fn bits(&mut self, bits: u64) -> Id {

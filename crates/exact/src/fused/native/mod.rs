@@ -38,8 +38,6 @@ type Kept = HashMap<Code, Arc<Mmap>, foldhash::fast::RandomState>;
 pub(super) struct Loop {
     code: Arc<Mmap>,
     pool: Pool,
-    /// The words of the pool that are addresses to prefetch.
-    expected: std::ops::Range<usize>,
     /// It touches no later tile.
     tiles: usize,
     /// Those whose addresses are in the pool.
@@ -98,17 +96,6 @@ fn executable(instructions: Code) -> Option<Arc<Mmap>> {
 }
 
 impl Loop {
-    /// Has its next run ask for as many of these cache lines as it can, a few in each turn. Asked for all at once, they
-    /// would stall the core.
-    pub fn expect(&mut self, lines: &mut &[u64]) {
-        let words = &mut self.pool.0[self.expected.start / 8..self.expected.end / 8];
-        let own = lines.split_off(..lines.len().min(self.expected.len())).expect("there are so many");
-        words.iter_mut().zip(own.chunks(8)).for_each(|(Line(words), own)| match own.try_into() {
-            Ok(all) => *words = all,
-            Err(_) => words[..own.len()].copy_from_slice(own),
-        });
-    }
-
     /// It may compute the rows up to the end of the last strip too.
     pub fn run(&mut self, tiles: &mut [Tile], rows: usize) {
         assert!(rows <= TILE_ROWS && self.tiles <= tiles.len());
