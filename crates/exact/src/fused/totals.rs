@@ -298,8 +298,8 @@ impl Totals {
     /// and tells how many there now are.
     pub fn add(&mut self, rows: usize, feed: Feed, number: &mut dyn FnMut(&[u64], &mut Vec<u32>) -> usize) -> Mask {
         self.program.run(rows, feed);
-        let Totals { program, bands, streaks, groups, .. } = self;
-        if streaks.find(words(program.output(0))) {
+        let Totals { program, bands, streaks, groups, is_by_cell, .. } = self;
+        if !*is_by_cell && streaks.find(words(program.output(0))) {
             (0..bands.width())
                 .for_each(|word| streaks.reduce(word, program.padded_output(1 + word), bands.is_sum(word)));
             let count = number(&streaks.slots, groups);
