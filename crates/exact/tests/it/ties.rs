@@ -256,14 +256,19 @@ fn a_value_that_an_exact_one_has_replaced_is_not_doubtful() {
     let beyond = call(Subtract, [call(Divide, [litres.into(), sixty]), half.clone()]);
     let is_small = call(Less, [litres.into(), Expr::integer(30)]);
     let clamped = call(Greatest, [beyond.clone(), zero.clone()]);
-    let all = Vector::narrow((0..200).map(|row| [1, 29, 97, 1001][row % 4]).collect(), Type::Int4, None);
-    for expr in [
+    let all = [1, 29, 97, 1001];
+    let is_positive = |number: Expr| call(Greater, [number, zero.clone()]);
+    for number in [
         call(Ceil, [call(Divide, [clamped.clone(), litres.into()])]),
-        call(Greater, [call(Multiply, [clamped.clone(), half]), zero.clone()]),
+        call(Multiply, [clamped.clone(), half]),
         call(Floor, [call(Least, [clamped, seven])]),
-        call(Truncate, [call(Case, [is_small, zero, beyond])]),
+        call(Truncate, [call(Case, [is_small, zero.clone(), beyond])]),
     ] {
-        let got = expr.evaluate_factored(all.len, &|_| panic!("{expr} is doubtful"), &|_| Operand::Each(all.clone()));
-        assert!(got.unwrap().values().eq((0..all.len).map(|row| expr.evaluate_row(&|_| all.value(row)).unwrap())));
+        let mut define = |_| Some(Definition::Narrow(Outline::fixed((1, 1001), 0), Grain::Row));
+        let (mut kernel, condition) = (Kernel::new(&mut define, Ties::Doubtful), is_positive(number));
+        kernel.filter(&condition).unwrap();
+        let mut feed = |_, _, out: &mut [f64]| exact::narrow_mut(out)[..all.len()].copy_from_slice(&all);
+        let (passing, doubtful) = kernel.into_sieve(Engine::Interpreter).sift(all.len(), &mut feed);
+        assert_eq!((passing[0], doubtful[0]), (0b1100, 0), "{condition}");
     }
 }
