@@ -25,6 +25,9 @@ use crate::table::{Columns, Table};
 /// Every row pays for as many candidates as any has. With more, it is cheaper to find the rows of each.
 pub const UNROLLED_MAX: usize = 16;
 
+/// Takes an aggregate's parts.
+type PartSink<'a> = &'a mut dyn FnMut(Table, &mut Context) -> Result<()>;
+
 /// One of each row's possible partners.
 pub struct Candidate {
     /// Whether it is a partner. It is never NULL.
@@ -38,8 +41,7 @@ pub struct Unrolling<'a> {
     aggregation: &'a Aggregation<'a>,
     /// The `Extend`s and `Filter`s between the two, from the join up.
     steps: Vec<&'a Plan>,
-    /// Takes the aggregate's parts.
-    sink: RefCell<&'a mut dyn FnMut(Table, &mut Context) -> Result<()>>,
+    sink: RefCell<PartSink<'a>>,
     has_yielded: Cell<bool>,
 }
 
@@ -48,7 +50,7 @@ impl<'a> Unrolling<'a> {
     pub fn of(
         aggregation: &'a Aggregation<'a>,
         (mut plan, read): (&'a Plan, &Columns),
-        sink: &'a mut dyn FnMut(Table, &mut Context) -> Result<()>,
+        sink: PartSink<'a>,
     ) -> Option<Unrolling<'a>> {
         let (mut steps, mut read) = (vec![], read.clone());
         while let Plan::Keep { input, .. } | Plan::Extend { input, .. } | Plan::Filter { input, .. } = plan {
