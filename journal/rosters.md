@@ -27,6 +27,24 @@ Wrong at first: one walk of the plan found the tests and another put the lists i
 A refresh keeps an aggregate's totals if its groups are few. That was estimated from the columns' ranges, so one call dated years ahead made `bills` seem to have a group for each call, and every refresh read all calls.
 Now an estimate can only say yes. If it says no, the groups are counted once, in a twelfth of the shards, and the capture remembers that it has counted.
 
+## What they gain
+
+Three nodes of one core and 2 million calls, one run each. Version 0.5 is optimised, and **the new build is not.**
+
+| With the list of so many nodes | 6 | 24 | 200 | 999 |
+|---|--:|--:|--:|--:|
+| A holder, ms: 0.5 | 6.9 | 14 | 93 | 438 |
+| … now | 9.7 | 6.5 | 5.4 | 11 |
+| Between the nodes, kB: 0.5 | 478 | 1,634 | 13,172 | 65,456 |
+| … now | 105 | 77 | 77 | 127 |
+| The coordinator, ms: 0.5 | 19 | 44 | 476 | 2,625 |
+| … now | 27 | 28 | 60 | 201 |
+
+The coordinator's time still grows. The likely cause is that so few customers are merged on one node, where a stage tests the whole list; that was not checked.
+A stray date took a holder's part in a refresh of `bills` from 36 ms to 184, and now from 46 to 49.
+
+Wrong too: a roster inside `Function` made every expression larger. It is boxed.
+
 ## Left
 
 - Lists that are not of the distribution key, and lookups (`UPDATE … FROM` with values), still travel whole.

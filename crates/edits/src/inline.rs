@@ -210,7 +210,7 @@ impl RowFunction {
         };
         let has_key = if let Some(roster) = roster {
             self.values.extend(given.iter().map(|column| (*column, tested[0].clone())));
-            Expr::Call { function: Function::Among(roster), args: tested, ty: Type::Bool }
+            Expr::Call { function: Function::Among(roster.into()), args: tested, ty: Type::Bool }
         } else {
             let Some(mut rows) =
                 bounded(distinct(side, [&key_columns[..], &given].concat(), &mut self.fresh), reader).await?

@@ -31,7 +31,7 @@ pub enum Function {
     /// Membership in a list of constants.
     In(Members),
     /// The same for a list that has yet to be read.
-    Among(Roster),
+    Among(Box<Roster>),
     /// The constant that has the arguments as its key, or NULL.
     Lookup(Mapping),
     /// `when, then, when, then, …, else`. A branch raises no error on a row that does not take it.
