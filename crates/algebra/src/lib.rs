@@ -42,6 +42,6 @@ pub use recursion::{LAST_ROUND, Recursion, Rounds};
 pub use selection::Selection;
 pub use side_checks::{Unnesting, WholeParts};
 pub use source::{ColumnStatistics, Distribution, Source, Sources, Statistics};
-pub use stage::{Goal, Runs, Stage, Staged, is_steady, same_value_as, stage, stage_towards};
+pub use stage::{Goal, OpenStages, Runs, Stage, Staged, is_steady, same_value_as, stage, stage_open, stage_towards};
 pub use subsume::{Subsumption, subsume};
 pub use thresholds::Thresholds;

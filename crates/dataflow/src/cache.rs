@@ -31,6 +31,14 @@ impl Key {
         Key { manifest, digest: blake3::hash(&tables::encode(recipe)).into() }
     }
 
+    pub fn digest(&self) -> [u8; 32] {
+        self.digest
+    }
+
+    pub(crate) fn manifest(&self) -> Segment {
+        self.manifest
+    }
+
     /// For a part of the same value.
     pub(crate) fn part(&self, part: &impl Serialize) -> Key {
         Key::new(self.manifest, &(self.digest, part))
@@ -61,6 +69,8 @@ type Slot = (TypeId, Segment, [u8; 32]);
 
 #[derive(Default)]
 struct State {
+    /// The names of those for its bytes and its evictions.
+    metrics: [&'static str; 2],
     entries: BTreeMap<Slot, Entry>,
     bytes: usize,
     current: HashSet<Segment>,
@@ -84,10 +94,10 @@ impl Entry {
 }
 
 impl Cache {
-    pub(crate) fn new(quota_bytes: usize) -> Cache {
+    pub(crate) fn new(quota_bytes: usize, metrics: [&'static str; 2]) -> Cache {
         Cache {
             quota_bytes,
-            state: Mutex::default(),
+            state: Mutex::new(State { metrics, ..State::default() }),
             doubted: Notify::new(),
             long_pass: Default::default(),
             line_for_long_pass: tokio::sync::Semaphore::new(LONG_PASSES_MAX),
@@ -97,6 +107,17 @@ impl Cache {
     /// The most that one thing should take, in all its parts. More would push out too much else.
     pub fn value_bytes_max(&self) -> usize {
         self.quota_bytes / 3
+    }
+
+    pub(crate) fn quota_bytes(&self) -> usize {
+        self.quota_bytes
+    }
+
+    /// What a value can have without displacing any that was used in the last while.
+    pub(crate) fn spare_bytes(&self, lately: Duration) -> usize {
+        let state = self.state.lock();
+        let in_use = state.entries.values().filter(|entry| entry.used.elapsed() < lately);
+        (self.quota_bytes / 8 * 7).saturating_sub(in_use.map(|entry| entry.bytes).sum())
     }
 
     pub fn get<T: Send + Sync + 'static>(&self, key: &Key) -> Option<Arc<T>> {
@@ -170,7 +191,8 @@ impl Cache {
         Ok(value)
     }
 
-    fn turn(&self, line: Key) -> impl Future<Output = OwnedMutexGuard<()>> + use<> {
+    /// Waits for the others in this line.
+    pub(crate) fn turn(&self, line: Key) -> impl Future<Output = OwnedMutexGuard<()>> + use<> {
         let mut state = self.state.lock();
         state.turns.retain(|_, turn| turn.strong_count() > 0);
         let turn = state.turns.get(&line).and_then(Weak::upgrade).unwrap_or_default();
@@ -200,7 +222,7 @@ impl Cache {
 impl State {
     fn count(&mut self, added_bytes: usize, gone: Option<Entry>) {
         self.bytes = self.bytes + added_bytes - gone.map_or(0, |gone| gone.bytes);
-        metrics::gauge!("whatif_cache_bytes").set(self.bytes as f64);
+        metrics::gauge!(self.metrics[0]).set(self.bytes as f64);
     }
 
     fn remove(&mut self, slot: &Slot) {
@@ -215,7 +237,7 @@ impl State {
             && let Some((_, slot)) = newest_first.pop()
         {
             self.remove(&slot);
-            metrics::counter!("whatif_cache_evictions_total").increment(1);
+            metrics::counter!(self.metrics[1]).increment(1);
         }
     }
 }

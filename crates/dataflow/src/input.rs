@@ -13,6 +13,7 @@ use crate::budget::Held;
 use crate::cache::Key;
 use crate::cached::CachedTable;
 use crate::shards::ShardTask;
+use crate::wired::WiredRows;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -31,6 +32,8 @@ pub enum Input {
     Rows(Arc<Held>),
     /// An earlier stage that is run as it is read, a few shards at a time.
     Waves(Arc<ShardTask>),
+    /// A scenario's rows that lie in shards, and are made by each run that reads them.
+    Wired(Arc<WiredRows>),
 }
 
 pub type Inputs = BTreeMap<Source, Input>;
@@ -46,6 +49,7 @@ impl Input {
             Input::Committed(found, place) => Some(&found.entry.relations[*place]),
             Input::Staged(relation) | Input::Shuffled { relation, .. } => Some(relation),
             Input::Cached(table) => Some(&table.relation),
+            Input::Wired(rows) => Some(&rows.relation),
             Input::Rows(_) | Input::Waves(_) => None,
         }
     }

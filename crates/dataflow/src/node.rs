@@ -1,11 +1,12 @@
 //! One node's means of running plans.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use algebra::Thresholds;
-use cluster::{Cluster, Shard};
+use cluster::{Cluster, Segment, Shard};
 use exact::Result;
 use futures::stream::BoxStream;
 use lake::Lakes;
@@ -44,6 +45,8 @@ pub struct Dataflow {
     pub fills_cache: bool,
     /// Whether its plans are known to read few terms, however large their tables are.
     pub is_light: bool,
+    /// Whether scenarios are answered by circuits, so that those are prepared for them.
+    pub uses_circuits: bool,
     /// Whether something larger starts again if this is crowded out.
     pub is_part_of_attempt: bool,
 }
@@ -55,6 +58,8 @@ pub struct Node {
     /// For the results of stages, between the stage that makes them and the one that reads them.
     pub transit: Arc<Budget>,
     pub cache: Cache,
+    /// Apart from the cache, so that they displace no level.
+    pub circuits: Cache,
     pub lakes: Arc<Lakes>,
     pub reservations: Arc<tables::Reservations>,
     pub(crate) asked: Asked,
@@ -71,14 +76,15 @@ pub struct Node {
 impl Node {
     /// Queries spill into `scratch`.
     pub fn new(cores: usize, memory_bytes: usize, scratch: &Path, stores: Stores) -> Result<Node> {
-        // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms and the cache
+        // Each share is a ceiling for one use, and they add up to more than the whole. Only open terms and the caches
         // keep theirs filled, and they give way to statements.
         let share = |sixteenths: usize| memory_bytes / 16 * sixteenths;
         Ok(Node {
             cores,
             pools: PriorityPools::new(cores, share(6)),
             transit: Budget::new(share(4)),
-            cache: Cache::new(share(2)),
+            cache: Cache::new(share(2), ["whatif_cache_bytes", "whatif_cache_evictions_total"]),
+            circuits: Cache::new(share(4), ["whatif_circuit_bytes", "whatif_circuit_evictions_total"]),
             lakes: Arc::new(Lakes::new(stores, share(1))),
             reservations: Arc::default(),
             asked: Asked::default(),
@@ -96,13 +102,29 @@ impl Node {
             crowded_out: Default::default(),
         })
     }
+
+    /// Has the caches let go of all but these manifests' values.
+    pub(crate) fn keep_only(&self, current: HashSet<Segment>) {
+        self.circuits.keep_only(current.clone());
+        self.cache.keep_only(current);
+    }
+
+    /// Ends when a cache has been given a value whose manifest is not known to be current.
+    pub(crate) async fn doubted(&self) {
+        tokio::select! {
+            () = self.cache.doubted.notified() => {}
+            () = self.circuits.doubted.notified() => {}
+        }
+    }
 }
 
-/// Open terms go first, since they are sooner read again than a level is made.
+/// Open terms go first, since they are sooner read again than a circuit is built, and that sooner than a level is made.
 impl scheduler::Caches for Node {
     fn give_way(&self, bytes: usize) -> usize {
         let freed_bytes = self.open_terms.give_way(bytes);
-        freed_bytes + if freed_bytes < bytes { self.cache.give_way(bytes - freed_bytes) } else { 0 }
+        let further =
+            |freed: usize, cache: &Cache| freed + if freed < bytes { cache.give_way(bytes - freed) } else { 0 };
+        [&self.circuits, &self.cache].into_iter().fold(freed_bytes, further)
     }
 }
 

@@ -55,7 +55,7 @@ impl Division {
     /// Absent if there is none. `is_limited_again` tells that the reader repeats the step's limit, and any sort under it.
     pub fn of(step: &Step, is_limited_again: bool) -> Option<Division> {
         let has_files = |input: &Input| {
-            !matches!(input, Input::Cached(_))
+            !matches!(input, Input::Cached(_) | Input::Wired(_))
                 && input.relation().is_some_and(|it| !it.is_replicated() && it.external.is_none())
         };
         let mut candidates = Vec::from_iter(step.inputs.iter().filter(|(_, input)| has_files(input)));

@@ -13,7 +13,8 @@ impl Step {
     pub fn shards_needed(&self) -> Vec<Shard> {
         let all = self.dataflow.shards();
         let mut needed = vec![];
-        if self.plan.sources().contains(&Source::OwnHashes) {
+        // A circuit answers only for all the shards of its run.
+        if self.plan.sources().contains(&Source::OwnHashes) || self.wires().next().is_some() {
             return all;
         }
         for (source, input) in self.inputs.iter() {

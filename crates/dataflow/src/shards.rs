@@ -31,6 +31,7 @@ use crate::release::Release;
 use crate::step::{Executor, Step, StepRequest, scan_part};
 use crate::tasks::Request;
 use crate::wire::Packed;
+use crate::wired::Tally;
 
 /// A wave should fill one in this many parts of the node's memory for results in transit.
 const WAVE_ONE_IN: usize = 8;
@@ -282,7 +283,7 @@ impl cluster::Task for ShardTask {
     }
 
     fn needs_first_holder(&self) -> bool {
-        self.step.reads_cached_pieces()
+        self.step.reads_cached_pieces() || self.step.wires().next().is_some()
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<Output> {
@@ -290,7 +291,10 @@ impl cluster::Task for ShardTask {
     }
 
     async fn run_all(&self, shards: &[Shard]) -> cluster::Result<Vec<Output>> {
-        self.step.run_all(shards, |shards| self.run_together(shards)).await
+        let Some(runs) = self.step.wired_runs(shards) else {
+            return self.step.run_all(shards, |shards| self.run_together(shards)).await;
+        };
+        self.step.run_each(runs.iter().map(Vec::as_slice).collect(), |shards| self.run_together(shards)).await
     }
 
     async fn combine(&self, outputs: Vec<Output>) -> cluster::Result<Vec<Output>> {
@@ -298,11 +302,13 @@ impl cluster::Task for ShardTask {
     }
 
     fn encode_output(&self, output: Output) -> cluster::Result<Bytes> {
-        Ok(encode(&(Packed::new(&output.rows).map_err(to_cluster)?, output.trace)))
+        let tallies = Vec::from_iter(self.step.wires().map(|wire| std::mem::take(&mut *wire.tally.lock())));
+        Ok(encode(&(Packed::new(&output.rows).map_err(to_cluster)?, output.trace, tallies)))
     }
 
     fn decode_output(&self, output: Bytes) -> cluster::Result<Output> {
-        let (packed, trace): (Packed, _) = decode(&output).map_err(to_cluster)?;
+        let (packed, trace, tallies): (Packed, _, Vec<Tally>) = decode(&output).map_err(to_cluster)?;
+        self.step.wires().zip(tallies).for_each(|(wire, tally)| wire.tally.lock().add(tally));
         Ok(Output { rows: packed.unpack(self.step.dataflow.node.transit.hold()).map_err(to_cluster)?, trace })
     }
 }

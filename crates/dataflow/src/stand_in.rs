@@ -93,7 +93,7 @@ impl Dataflow {
 }
 
 /// How many rows and bytes these stages would bring to one node.
-fn estimate_gathered(stages: &[Stage], inputs: &Inputs) -> (u64, u64) {
+pub(crate) fn estimate_gathered(stages: &[Stage], inputs: &Inputs) -> (u64, u64) {
     let (mut sources, mut all_rows, mut all_bytes) = (statistics(inputs), 0.0, 0.0);
     for (Stage { plan, runs }, number) in stages.iter().zip(0..) {
         let (rows, width) = (algebra::estimate_rows(plan, &sources), plan.columns().len());

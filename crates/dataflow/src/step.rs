@@ -9,14 +9,15 @@ use arrow::array::RecordBatch;
 use cluster::{LatencyClass, Shard};
 use exact::{Error, Result, Type, Value, Vector, ZoneRules};
 use fallback::Fallback;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use scheduler::OnTheSpot;
 use serde::{Deserialize, Serialize};
 use tables::{Format, Found, Relation, from_cluster, hashes_of};
 use term_executor::{Answer, Batch, Limits, Outcome, Part, Remainder, Terms, Trace};
 
 use crate::budget::Held;
-use crate::cached::SentTable;
+use crate::cached::{Piece, SentTable};
 use crate::input::{Input, Inputs, batch_of, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::open_terms::Reason;
@@ -25,6 +26,7 @@ use crate::portion::Portion;
 use crate::table_file::TableFile;
 use crate::weight::{Weight, weigh};
 use crate::wire::{Packed, compacted, from_arrow, to_arrow};
+use crate::wired::{Wire, WiredRows};
 
 /// To hand a stage with no more terms to another thread would take a good part of its time.
 const BRIEF_TERMS: u64 = 100_000;
@@ -61,11 +63,15 @@ pub(crate) struct Step {
     pub portion: Option<Portion>,
     /// The tables of its rosters, which stay readable while the coordinator holds them.
     pub versions: Vec<Found>,
+    /// Present if the plan is open.
+    pub wire: Option<Arc<Wire>>,
 }
 
 /// A source's rows, within an executor's reach.
 enum Opened {
     Parts(Vec<Part>),
+    /// Rows that were made for this run, and count against the budget until it ends.
+    Made(Arc<Held>),
     Parquet(Vec<table_executor::TableFile>),
     Scan(table_executor::Scan),
 }
@@ -81,13 +87,14 @@ pub(crate) enum Started {
 }
 
 impl Step {
-    pub fn new(dataflow: Dataflow, plan: Plan, inputs: &Inputs, executor: Executor) -> Step {
+    pub fn new(dataflow: Dataflow, plan: impl Into<Arc<Plan>>, inputs: &Inputs, executor: Executor) -> Step {
+        let plan = plan.into();
         let input = |source: Source| inputs.get(&source).cloned().map(|input| (source, input));
         let inputs: Inputs = plan.sources().into_iter().filter_map(input).collect();
         let Weight { priority, is_short } = weigh(&plan, &inputs, executor, &dataflow);
-        Step {
+        let mut step = Step {
             dataflow,
-            plan: Arc::new(plan),
+            plan,
             inputs: Arc::new(inputs),
             executor,
             priority,
@@ -95,7 +102,12 @@ impl Step {
             is_parallel: false,
             portion: None,
             versions: vec![],
-        }
+            wire: None,
+        };
+        let with =
+            |(priority, is_short): (Priority, bool), own: &Step| (priority.max(own.priority), is_short && own.is_short);
+        (step.priority, step.is_short) = step.wired_inputs().fold((priority, is_short), with);
+        step
     }
 
     /// The same step, for work that no analyst waits for.
@@ -108,6 +120,10 @@ impl Step {
     }
 
     pub fn latency(&self) -> LatencyClass {
+        if self.wire.as_ref().is_some_and(|wire| wire.builds()) {
+            // A circuit is of use only on the holder that is asked first.
+            return LatencyClass::Unhedged;
+        }
         if self.is_awaited() || self.dataflow.fills_cache { LatencyClass::Interactive } else { LatencyClass::Batch }
     }
 
@@ -141,11 +157,17 @@ impl Step {
 
     /// All its rows. There are no `shards` for a stage that runs once.
     pub async fn collect(&self, shards: &[Shard]) -> Result<(Held, Option<Trace>)> {
+        self.collect_with(shards, None).await
+    }
+
+    /// The same for a caller that may have a permit, and must then wait for nothing that others hold.
+    pub async fn collect_with(&self, shards: &[Shard], permit: Option<&Permit>) -> Result<(Held, Option<Trace>)> {
         // Bulk work is little enough at a time, and must not keep room from scenarios while it waits for a core.
-        let unkept_bytes = if self.priority == Priority::Bulk { 0 } else { self.unkept_bytes(shards).await? };
+        let takes_no_room = self.priority == Priority::Bulk || permit.is_some() || self.wired_inputs().next().is_some();
+        let unkept_bytes = if takes_no_room { 0 } else { self.unkept_bytes(shards).await? };
         let _room = self.dataflow.node.open_terms.room_for(unkept_bytes).await?;
         let mut held = self.dataflow.node.transit.hold();
-        let (mut batches, trace) = match self.start(shards, None).await? {
+        let (mut batches, trace) = match self.start(shards, permit).await? {
             Started::Terms(answer) => return held.push(answer.batch).map(|()| (held, Some(answer.trace))),
             Started::Tables(batches) => (batches, None),
             Started::Remainder(batches, trace) => (batches, Some(trace)),
@@ -160,7 +182,7 @@ impl Step {
             Ok((held, trace))
         };
         let pool = self.table_pool();
-        let _permit = pool.permit(self.waits_for_others()).await?;
+        let _permit = if permit.is_none() { Some(pool.permit(self.waits_for_others()).await?) } else { None };
         pool.spawn(collecting).await
     }
 
@@ -215,7 +237,7 @@ impl Step {
 
     /// Both executors prepare the replicated inputs anew for each run, so they get as few runs as will fill the cores.
     /// The term executor needs a run for each core, and so does the table executor where rows are to keep their order.
-    fn shards_a_run(&self, shards: usize) -> usize {
+    pub fn shards_a_run(&self, shards: usize) -> usize {
         match (self.executor, self.priority) {
             (_, Priority::Interactive) => shards.max(1),
             _ if self.reads_terms_anew(shards) => 1,
@@ -258,7 +280,8 @@ impl Step {
                 input.relation().filter(|relation| relation.format == Format::Terms && !relation.is_replicated());
             terms.is_some_and(|terms| {
                 let bytes_here = terms.bytes() / u64::from(cluster.shard_count()) * shards as u64;
-                !matches!(input, Input::Committed(..) | Input::Cached(_)) || !node.open_terms.could_hold(bytes_here)
+                !matches!(input, Input::Committed(..) | Input::Cached(_) | Input::Wired(_))
+                    || !node.open_terms.could_hold(bytes_here)
             })
         })
     }
@@ -270,8 +293,17 @@ impl Step {
         shards: &'a [Shard],
         run: impl Fn(&'a [Shard]) -> F,
     ) -> Result<Vec<T>, E> {
+        self.run_each(shards.chunks(self.shards_a_run(shards.len())).collect(), run).await
+    }
+
+    /// The same for these runs.
+    pub async fn run_each<'a, T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        runs: Vec<&'a [Shard]>,
+        run: impl Fn(&'a [Shard]) -> F,
+    ) -> Result<Vec<T>, E> {
         let numbered = |(number, shards)| run(shards).map_ok(move |output| (number, output));
-        let runs: Vec<_> = shards.chunks(self.shards_a_run(shards.len())).enumerate().map(numbered).collect();
+        let runs: Vec<_> = runs.into_iter().enumerate().map(numbered).collect();
         let mut outputs: Vec<_> =
             stream::iter(runs).buffer_unordered(self.dataflow.node.cores + 1).try_collect().await?;
         outputs.sort_unstable_by_key(|(number, _)| *number);
@@ -306,6 +338,7 @@ impl Step {
     /// Those of a cached table that lies beside its shards.
     pub fn reads_cached_pieces(&self) -> bool {
         self.inputs.values().any(|input| matches!(input, Input::Cached(table) if !table.is_merged()))
+            || self.wired_inputs().any(Step::reads_cached_pieces)
     }
 
     pub fn waits_for_others(&self) -> bool {
@@ -314,30 +347,21 @@ impl Step {
 
     /// Opens the inputs and tries the term executor, which waits for a permit unless the caller has one.
     pub async fn start(&self, shards: &[Shard], permit: Option<&Permit>) -> Result<Started> {
-        let (plan, opened) = (self.plan_for(shards).await?, self.open_all(shards).await?);
-        let parts = |(source, opened): (&Source, &Opened)| match opened {
-            Opened::Parts(parts) => Some((source.clone(), parts.clone())),
-            _ => None,
-        };
+        match &self.wire {
+            Some(wire) => wire.start(self, shards, permit).boxed().await,
+            None => self.start_filled(shards, permit).await,
+        }
+    }
+
+    /// The same for a plan that is not open.
+    pub async fn start_filled(&self, shards: &[Shard], permit: Option<&Permit>) -> Result<Started> {
+        let (plan, opened) = (self.plan_for(shards).await?, self.open_all(shards, permit).await?);
         if self.executor == Executor::Terms
-            && let Some(inputs) = opened.iter().map(parts).collect::<Option<term_executor::Inputs>>()
+            && let Some(inputs) = parts_of(&opened)
         {
-            let thresholds = self.dataflow.thresholds;
-            let limits =
-                Limits { memory_bytes: thresholds.shrink(self.pool().job_bytes).max(JOB_BYTES_MIN), thresholds };
-            let permit = match permit {
-                Some(permit) => permit.clone(),
-                None => self.pool().permit(false).await?,
-            };
-            let work = move || {
-                fail::fail_point!("statement::terms");
-                term_executor::run(&plan, &inputs, limits)
-            };
-            let outcome = match (shards.is_empty() && self.is_brief()).then(OnTheSpot::claim).flatten() {
-                Some(here) => here.compute(work),
-                None => self.pool().compute(permit, work).await,
-            };
-            return Ok(match outcome? {
+            let limits = self.limits();
+            let work = move || term_executor::run(&plan, &inputs, limits);
+            return Ok(match self.compute(shards, permit, work).await? {
                 Outcome::Answered(answer) => Started::Terms(answer),
                 Outcome::Declined(Remainder { plan, inputs, trace }) => {
                     tracing::debug!(%trace, "the term executor leaves some operators to the table executor");
@@ -351,9 +375,41 @@ impl Step {
         Ok(Started::Tables(self.on_tables(plan, shards, opened)))
     }
 
+    /// For the term executor.
+    pub fn limits(&self) -> Limits {
+        let thresholds = self.dataflow.thresholds;
+        Limits { memory_bytes: thresholds.shrink(self.pool().job_bytes).max(JOB_BYTES_MIN), thresholds }
+    }
+
+    /// Does a run's work on terms. It waits for a permit unless the caller has one.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        shards: &[Shard],
+        permit: Option<&Permit>,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit = match permit {
+            Some(permit) => permit.clone(),
+            None => self.pool().permit(false).await?,
+        };
+        let work = move || {
+            fail::fail_point!("statement::terms");
+            work()
+        };
+        match (shards.is_empty() && self.is_brief()).then(OnTheSpot::claim).flatten() {
+            Some(here) => here.compute(work),
+            None => self.pool().compute(permit, work).await,
+        }
+    }
+
+    /// What a run for these shards reads, of a step that has only terms and rows.
+    pub async fn leaves(&self, shards: &[Shard]) -> Result<term_executor::Inputs> {
+        parts_of(&self.open_all(shards, None).await?).ok_or_else(|| Error::internal("a circuit reads no table"))
+    }
+
     /// With the rows of one source from elsewhere.
     pub async fn start_fed(&self, shards: &[Shard], source: &Source, rows: table_executor::Scan) -> Result<Started> {
-        let mut opened = self.open_all(shards).await?;
+        let mut opened = self.open_all(shards, None).await?;
         opened.insert(source.clone(), Opened::Scan(rows));
         Ok(Started::Tables(self.on_tables(self.plan_for(shards).await?, shards, opened)))
     }
@@ -374,13 +430,13 @@ impl Step {
     pub async fn terms(&self, shards: &[Shard]) -> Result<Vec<Terms>> {
         let parts = |opened| if let Opened::Parts(parts) = opened { parts } else { vec![] };
         let terms = |part| if let Part::Terms(terms) = part { Some(terms) } else { None };
-        Ok(self.open_all(shards).await?.into_values().flat_map(parts).filter_map(terms).collect())
+        Ok(self.open_all(shards, None).await?.into_values().flat_map(parts).filter_map(terms).collect())
     }
 
-    async fn open_all(&self, shards: &[Shard]) -> Result<AllOpened> {
+    async fn open_all(&self, shards: &[Shard], permit: Option<&Permit>) -> Result<AllOpened> {
         let mut opened = AllOpened::new();
         for (source, input) in self.inputs.iter() {
-            opened.insert(source.clone(), self.open(source, input, shards).await?);
+            opened.insert(source.clone(), self.open(source, input, shards, permit).await?);
         }
         let first_shard = Batch { rows: shards.contains(&0).into(), columns: vec![] };
         opened.insert(Source::FirstShard, Opened::Parts(vec![Part::Rows(first_shard)]));
@@ -392,11 +448,14 @@ impl Step {
         Ok(opened)
     }
 
-    async fn open(&self, source: &Source, input: &Input, shards: &[Shard]) -> Result<Opened> {
+    async fn open(&self, source: &Source, input: &Input, shards: &[Shard], permit: Option<&Permit>) -> Result<Opened> {
         let relation = match input {
             Input::Rows(held) => return Ok(Opened::Parts(held.parts())),
             Input::Waves(task) => return Ok(Opened::Scan(task.clone().scan())),
-            Input::Cached(table) => return table.parts(&self.dataflow.node.cache, shards).map(Opened::Parts),
+            Input::Cached(table) => {
+                return Ok(Opened::Parts(Piece::parts(&table.pieces(&self.dataflow.node.cache, shards)?)));
+            }
+            Input::Wired(rows) => return Ok(Opened::Made(Arc::new(rows.step.collect_runs(shards, permit).await?))),
             stored => stored.relation().expect("it is stored"),
         };
         let Dataflow { cluster, node, .. } = &self.dataflow;
@@ -443,9 +502,12 @@ impl Step {
             Input::Staged(relation) | Input::Shuffled { relation, .. } => Ok(Sent::Staged(relation.clone())),
             Input::Cached(table) => Ok(Sent::Cached(table.sent())),
             Input::Rows(held) => Packed::new(held).map(Sent::Rows),
+            Input::Wired(rows) => Ok(Sent::Wired(Box::new(rows.step.request()?), rows.relation.clone())),
             Input::Waves(_) => Err(Error::internal("only a stage that runs once can read another in waves")),
         };
         let inputs = self.inputs.iter().map(|(source, input)| Ok((source.clone(), sent(input)?)));
+        let zones =
+            self.wire.as_ref().map_or_else(ZoneRules::default, |wire| wire.edits.zone_rules(ZoneRules::default()));
         Ok(StepRequest {
             plan: self.plan.clone(),
             inputs: inputs.collect::<Result<_>>()?,
@@ -453,8 +515,9 @@ impl Step {
             priority: self.priority,
             is_short: self.is_short,
             thresholds: self.dataflow.thresholds,
-            zones: self.plan.zone_rules(ZoneRules::default()),
+            zones: self.plan.zone_rules(zones),
             portion: self.portion.clone(),
+            wire: self.wire.clone(),
         })
     }
 }
@@ -488,11 +551,26 @@ pub(crate) fn scans(plan: &Plan, wanted: &Source) -> usize {
     count
 }
 
+/// None unless the term executor can read them all.
+fn parts_of(all: &AllOpened) -> Option<term_executor::Inputs> {
+    let parts = |(source, opened): (&Source, &Opened)| match opened {
+        Opened::Parts(parts) => Some((source.clone(), parts.clone())),
+        Opened::Made(rows) => Some((source.clone(), rows.parts())),
+        _ => None,
+    };
+    all.iter().map(parts).collect()
+}
+
 impl Opened {
     fn into_table_input(self) -> table_executor::Input {
         match self {
             Opened::Parquet(files) => table_executor::Input::Parquet(files),
             Opened::Scan(scan) => table_executor::Input::Scan(scan),
+            Opened::Made(rows) => table_executor::Input::Scan(Arc::new(move |positions| {
+                let (positions, rows) = (positions.to_vec(), rows.clone());
+                let batches = stream::iter(rows.parts()).flat_map(move |part| scan_part(&part, &positions));
+                Ok(batches.inspect(move |_| _ = &rows).boxed())
+            })),
             Opened::Parts(parts) => table_executor::Input::Scan(Arc::new(move |positions| {
                 let positions = positions.to_vec();
                 Ok(stream::iter(parts.clone()).flat_map(move |part| scan_part(&part, &positions)).boxed())
@@ -539,6 +617,7 @@ pub(crate) struct StepRequest {
     /// As the sender has them.
     zones: ZoneRules,
     portion: Option<Portion>,
+    wire: Option<Arc<Wire>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -547,6 +626,7 @@ enum Sent {
     Staged(Arc<Relation>),
     Cached(SentTable),
     Rows(Packed),
+    Wired(Box<StepRequest>, Arc<Relation>),
 }
 
 impl StepRequest {
@@ -557,6 +637,11 @@ impl StepRequest {
                 *relation = Arc::new(relation.narrowed(shards));
             }
         }
+    }
+
+    /// Boxed, since a step's input may be another.
+    fn resolve_inner(self, dataflow: &Dataflow) -> BoxFuture<'_, Result<Step>> {
+        self.resolve(dataflow).boxed()
     }
 
     pub async fn resolve(self, dataflow: &Dataflow) -> Result<Step> {
@@ -570,12 +655,16 @@ impl StepRequest {
                 Sent::Staged(relation) => Input::Staged(relation),
                 Sent::Cached(table) => Input::Cached(Arc::new(table.resolve()?)),
                 Sent::Rows(packed) => Input::Rows(Arc::new(packed.unpack(dataflow.node.transit.hold())?)),
+                Sent::Wired(step, relation) => {
+                    Input::Wired(Arc::new(WiredRows { step: step.resolve_inner(dataflow).await?, relation }))
+                }
             };
             inputs.insert(source, input);
         }
-        let StepRequest { plan, executor, priority, is_short, thresholds, portion, .. } = self;
+        let StepRequest { plan, executor, priority, is_short, thresholds, portion, wire, .. } = self;
+        let fills_cache = dataflow.fills_cache || wire.as_ref().is_some_and(|wire| wire.builds());
         Ok(Step {
-            dataflow: Dataflow { thresholds, ..dataflow.clone() },
+            dataflow: Dataflow { thresholds, fills_cache, ..dataflow.clone() },
             plan,
             inputs: Arc::new(inputs),
             executor,
@@ -584,6 +673,7 @@ impl StepRequest {
             is_parallel: false,
             portion,
             versions: vec![],
+            wire,
         })
     }
 }

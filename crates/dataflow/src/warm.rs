@@ -15,7 +15,7 @@ use cluster::{Segment, Shard, Snapshot};
 use exact::Result;
 use itertools::iproduct;
 use parking_lot::Mutex;
-use tables::{Body, Entry, File, Format, Kind, Relation};
+use tables::{Body, Entry, File, Format, Found, Kind, Relation};
 use tokio::sync::Notify;
 
 use crate::node::Dataflow;
@@ -63,19 +63,19 @@ struct Warmer {
 }
 
 /// Returns when the cluster is closed.
-pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry)) {
+pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry), warmed: fn(&Dataflow, Found)) {
     let Dataflow { cluster, node, .. } = &dataflow;
     let swept = Notify::new();
     // Apart from the passes, which may wait long for a segment.
     let sweeps = async {
         loop {
-            node.cache.keep_only(cluster.known_manifests().into_iter().map(|(_, manifest)| manifest).collect());
+            node.keep_only(cluster.known_manifests().into_iter().map(|(_, manifest)| manifest).collect());
             swept.notify_one();
             tokio::time::sleep(PASS_GAP).await;
             tokio::select! {
                 () = cluster.changed() => {}
                 // Its coordinator may know of a newer version than this node does.
-                () = node.cache.doubted.notified() => drop(tokio::time::timeout(PASS_GAP, cluster.names(|_| false)).await),
+                () = node.doubted() => drop(tokio::time::timeout(PASS_GAP, cluster.names(|_| false)).await),
                 () = tokio::time::sleep(PASS_EVERY) => {}
             }
         }
@@ -84,7 +84,7 @@ pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry)) {
         let mut warmer = Warmer::default();
         loop {
             swept.notified().await;
-            if let Err(error) = warmer.pass(&dataflow, prepare).await {
+            if let Err(error) = warmer.pass(&dataflow, prepare, warmed).await {
                 tracing::debug!(%error, "the captures could not be listed");
             }
         }
@@ -92,12 +92,12 @@ pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry)) {
     tokio::select! {
         () = sweeps => {}
         () = passes => {}
-        () = cluster.closed() => node.cache.keep_only(HashSet::new()),
+        () = cluster.closed() => node.keep_only(HashSet::new()),
     }
 }
 
 impl Warmer {
-    async fn pass(&mut self, dataflow: &Dataflow, prepare: fn(&Entry)) -> Result<()> {
+    async fn pass(&mut self, dataflow: &Dataflow, prepare: fn(&Entry), warmed: fn(&Dataflow, Found)) -> Result<()> {
         let mut shards = dataflow.cluster.held_shards();
         // A new one is left to repair, which fetches it at a pace.
         let is_old = |shard: &Shard| self.shards.iter().any(|(old, _)| old == shard);
@@ -134,7 +134,10 @@ impl Warmer {
         for capture in &captures {
             let opening = open(dataflow, capture, &[&first[..], &second].concat()).await;
             match opening.and(segments(dataflow, capture, &held).await) {
-                Ok(segments) => _ = self.warm.insert(capture.id(), segments),
+                Ok(segments) => {
+                    self.warm.insert(capture.id(), segments);
+                    warmed(dataflow, Found::new(capture.clone())?);
+                }
                 Err(error) => tracing::debug!(%error, "a capture stays cold for now"),
             }
         }

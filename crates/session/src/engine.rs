@@ -99,6 +99,7 @@ impl Engine {
             is_awaited: false,
             fills_cache: false,
             is_light: false,
+            uses_circuits: true,
             is_part_of_attempt: false,
         };
         let loads =
@@ -106,7 +107,7 @@ impl Engine {
         let mut requests = Requests::default();
         Loader::new(dataflow.clone(), loads.clone()).serve(&mut requests);
         capture::serve(&dataflow, &mut requests);
-        dataflow.serve(requests, capture::prepare);
+        dataflow.serve(requests, capture::prepare, capture::levels::build_own_circuits);
         capture::levels::serve(&dataflow);
         let engine = Engine { reruns: Reruns::serve(&dataflow.cluster), dataflow, loads, held: Arc::default() };
         tokio::spawn(time_zones::keep_agreeing(engine.cluster().clone()));

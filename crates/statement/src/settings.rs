@@ -59,6 +59,8 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     // analysts share disks, so that a large capture fails early. No gain was measured. See
     // journal/bugs/temporary_table_fills_the_disk.md.
     ("capture_budget", "0", Accepts::Bytes),
+    // Off, scenarios go to the evaluator that circuits replace, which is there only to be measured against. See journal/circuits-in-the-service.md.
+    ("circuits", "on", Accepts::Switch),
     ("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
     ("client_min_messages", "notice", Accepts::OneOf(MESSAGE_LEVELS)),
     // On, a notice tells how many rows each statement of a scenario changes. Off, since that takes a scan of the table,
@@ -197,6 +199,7 @@ struct Parsed {
     is_serializable: bool,
     wants_notices: bool,
     counts_changes: bool,
+    circuits: bool,
     fast_paths: bool,
     level_cache: LevelCache,
     idle_timeout_ms: u64,
@@ -222,6 +225,7 @@ impl Settings {
             is_serializable: self.get("transaction_isolation") == Ok("serializable"),
             wants_notices: !matches!(self.get("client_min_messages"), Ok("warning" | "error")),
             counts_changes: self.get("count_changes") == Ok("on"),
+            circuits: self.get("circuits") == Ok("on"),
             fast_paths: self.get("fast_paths") == Ok("on"),
             level_cache: match self.get("level_cache") {
                 Ok("off") => LevelCache::Off,
@@ -482,6 +486,11 @@ impl Settings {
     /// Whether scenarios run on the term executor. Answers are the same either way.
     pub fn fast_paths(&self) -> bool {
         self.parsed().fast_paths
+    }
+
+    /// Whether scenarios are answered by circuits.
+    pub fn circuits(&self) -> bool {
+        self.parsed().circuits
     }
 
     fn amount(&self, name: &str, units: &[(&str, u64)]) -> u64 {

@@ -11,6 +11,7 @@ mod copies;
 mod failing_keys;
 mod home;
 mod join;
+mod open;
 mod part;
 mod recursion;
 mod window;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::copies::is_steady;
 use self::failing_keys::hash_on_failing_keys;
+pub use self::open::{OpenStages, stage_open};
 pub use self::part::same_value_as;
 use self::part::{Key, Part};
 use crate::{Distribution, Fresh, Plan, Source, Sources, Thresholds};
@@ -105,48 +107,14 @@ pub fn stage(
 /// The same, but that rows which are to be stored end up in shards by these columns of their sources, if they still have one.
 pub fn stage_towards(
     homes: &home::Homes,
-    mut plan: Plan,
+    plan: Plan,
     sources: &Sources,
     goal: Goal,
     gather_rows_max: u64,
     nodes: usize,
     thresholds: Thresholds,
 ) -> Result<Staged> {
-    if goal != Goal::Store {
-        merge_topmost(&mut plan);
-    }
-    let sharded = |plan: &Plan| matches!(plan, Plan::Scan { source, .. } if distribution(source, sources).is_some());
-    if !plan.contains(&sharded) {
-        plan.check()?;
-        let mut stages = vec![Stage { plan, runs: Runs::Once }];
-        hash_on_failing_keys(&mut stages, sources, thresholds);
-        return Ok(Staged { stages, distribution: Distribution::Replicated });
-    }
-    let columns = plan.columns();
-    let wanted = columns.iter().copied().collect();
-    let mut planner = Planner {
-        sources,
-        gather_rows_max: gather_rows_max as f64,
-        nodes: nodes as f64,
-        few_rows: thresholds.shrink(FEW_ROWS) as f64,
-        few_groups: goal == Goal::Merge,
-        homes: if goal == Goal::Store && !homes.is_empty() { home::columns(&plan, homes) } else { Wanted::new() },
-        fresh: Fresh::after([&plan]),
-        stages: vec![],
-        gathered: vec![],
-    };
-    let mut part = planner.part(&plan, &wanted, None)?;
-    if !matches!(goal, Goal::Store | Goal::Table) {
-        part = planner.gather(part, &wanted);
-    } else if let Some(home) = planner.home_away(&part, &columns) {
-        part = planner.shuffle(part.narrowed(&wanted), home);
-    }
-    let distribution = part.distribution(&columns);
-    let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: None } };
-    planner.stages.push(Stage { plan: part.plan.keep(columns), runs });
-    hash_on_failing_keys(&mut planner.stages, sources, thresholds);
-    planner.stages.iter().try_for_each(|stage| stage.plan.check())?;
-    Ok(Staged { stages: planner.stages, distribution })
+    Planner::new(sources, gather_rows_max, nodes, thresholds).stage(homes, plan, goal)
 }
 
 impl Staged {
@@ -221,6 +189,9 @@ struct Planner<'a> {
     gather_rows_max: f64,
     nodes: f64,
     few_rows: f64,
+    thresholds: Thresholds,
+    /// The keys that statements could set, and are taken not to. Absent if nothing may be presumed.
+    presumed_fixed: Option<open::Settable>,
     /// Whether that is known of the next aggregate down.
     few_groups: bool,
     /// The columns by which rows that are to be stored should be spread.
@@ -231,7 +202,57 @@ struct Planner<'a> {
     gathered: Vec<(usize, Stage)>,
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    fn new(sources: &'a Sources, gather_rows_max: u64, nodes: usize, thresholds: Thresholds) -> Planner<'a> {
+        Planner {
+            sources,
+            gather_rows_max: gather_rows_max as f64,
+            nodes: nodes as f64,
+            few_rows: thresholds.shrink(FEW_ROWS) as f64,
+            thresholds,
+            presumed_fixed: None,
+            few_groups: false,
+            homes: Wanted::new(),
+            fresh: Fresh::default(),
+            stages: vec![],
+            gathered: vec![],
+        }
+    }
+
+    fn stage(&mut self, homes: &home::Homes, mut plan: Plan, goal: Goal) -> Result<Staged> {
+        let (sources, thresholds) = (self.sources, self.thresholds);
+        if goal != Goal::Store {
+            merge_topmost(&mut plan);
+        }
+        let sharded =
+            |plan: &Plan| matches!(plan, Plan::Scan { source, .. } if distribution(source, sources).is_some());
+        if !plan.contains(&sharded) {
+            plan.check()?;
+            let mut stages = vec![Stage { plan, runs: Runs::Once }];
+            hash_on_failing_keys(&mut stages, sources, thresholds);
+            return Ok(Staged { stages, distribution: Distribution::Replicated });
+        }
+        let columns = plan.columns();
+        let wanted = columns.iter().copied().collect();
+        (self.few_groups, self.fresh) = (goal == Goal::Merge, Fresh::after([&plan]));
+        if goal == Goal::Store && !homes.is_empty() {
+            self.homes = home::columns(&plan, homes);
+        }
+        let mut part = self.part(&plan, &wanted, None)?;
+        if !matches!(goal, Goal::Store | Goal::Table) {
+            part = self.gather(part, &wanted);
+        } else if let Some(home) = self.home_away(&part, &columns) {
+            part = self.shuffle(part.narrowed(&wanted), home);
+        }
+        let distribution = part.distribution(&columns);
+        let runs = if part.is_replicated() { Runs::Once } else { Runs::PerShard { combine: None } };
+        let mut stages = std::mem::take(&mut self.stages);
+        stages.push(Stage { plan: part.plan.keep(columns), runs });
+        hash_on_failing_keys(&mut stages, sources, thresholds);
+        stages.iter().try_for_each(|stage| stage.plan.check())?;
+        Ok(Staged { stages, distribution })
+    }
+
     /// The plan's rows with at least the `wanted` among its columns. Only the `first_rows` will be read.
     fn part(&mut self, plan: &Plan, wanted: &Wanted, first_rows: Option<i64>) -> Result<Part> {
         let with_reads = || wanted | &plan.reads();
@@ -251,9 +272,10 @@ impl Planner<'_> {
             Plan::Filter { input, conditions } => {
                 self.part(input, &with_reads(), None)?.map(|input| input.filter(conditions.clone()))
             }
-            Plan::Vary { input, vary } => self
-                .part(input, &with_reads(), None)?
-                .map(|input| Plan::Vary { input: Box::new(input), vary: vary.clone() }),
+            Plan::Vary { input, vary } => {
+                let input = self.part(input, &with_reads(), None)?;
+                self.vary(input, vary)
+            }
             Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, wanted)?,
             Plan::Aggregate { input, .. } => {
                 let few_groups = std::mem::take(&mut self.few_groups);

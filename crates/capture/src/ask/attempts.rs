@@ -26,7 +26,7 @@ use super::runner::{Done, Runner};
 use super::validate::validate;
 use super::{narrow, rerun};
 use crate::cost_context;
-use crate::levels::{self, Levels, Standing, Wanted};
+use crate::levels::{self, Circuits, Levels, Standing, Wanted};
 
 /// Above this many rows of tables, a plan is work for the table executor, which also gives it a lower priority.
 const TABLE_ROWS_FEW: u64 = 1_000_000;
@@ -34,9 +34,17 @@ const TABLE_ROWS_FEW: u64 = 1_000_000;
 /// How one capture was answered.
 pub(super) enum Method {
     /// From its terms, with what was done ahead of the last plan.
-    Terms { evaluation: Box<Evaluation>, done: Vec<Done>, standing: Standing },
+    Terms { evaluation: Box<Evaluation>, done: Vec<Done>, circuits: Option<Box<Circuits>>, standing: Standing },
     /// From its tables. With the reason why the scenario is not declared, or None for `sources()` and for gates.
     Rerun(Option<Error>),
+}
+
+/// What is left to run of one capture, and what was done ahead of that.
+struct Evaluated {
+    evaluation: Evaluation,
+    inputs: Inputs,
+    done: Vec<Done>,
+    circuits: Option<Box<Circuits>>,
 }
 
 /// A running plan, and how it came about.
@@ -53,7 +61,7 @@ pub(super) struct Answered {
 /// What an attempt does to avoid errors that a rerun would not have. Each is tried only if the one before it fails.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Care {
-    /// The evaluator may compute with values that the query would never see.
+    /// A circuit may compute with values that the query would never see.
     None,
     /// Each residual is read as it is.
     Plain,
@@ -144,6 +152,11 @@ pub(super) async fn answer_keeping(
                 }
                 for (asked, verdict) in asked.iter().zip(&verdicts) {
                     asked.note_edition(verdict.valuation().is_none())?;
+                }
+                for method in &mut answered.methods {
+                    if let Method::Terms { circuits: Some(circuits), .. } = method {
+                        wanted.extend(circuits.conclude());
+                    }
                 }
                 answered.flow.batches = Wanted::begin_with(wanted, answered.flow.batches);
                 return Ok(answered);
@@ -278,7 +291,12 @@ impl BoundSelect<'_> {
     async fn attempt(&self, verdicts: &[Verdict<'_>], wanted: &mut Vec<Wanted>) -> Result<(Result<Answered>, bool)> {
         if let Some((mut evaluation, inputs)) = self.narrow(verdicts)? {
             let plan = evaluation.plan.take();
-            let method = Method::Terms { evaluation: Box::new(evaluation), done: vec![], standing: Standing::NARROW };
+            let method = Method::Terms {
+                evaluation: Box::new(evaluation),
+                done: vec![],
+                circuits: None,
+                standing: Standing::NARROW,
+            };
             return Ok((self.answer(plan, inputs, vec![method], false, true).await, true));
         }
         let (mut methods, mut parts, mut is_plain) = (vec![], vec![], true);
@@ -292,15 +310,21 @@ impl BoundSelect<'_> {
                 let valuation = verdict.valuation().expect("it is no rerun");
                 let mut levels =
                     levels::for_scenario(self.call, asked.found, asked.capture, valuation, self.may_lose_levels).await;
-                let (mut evaluation, inputs, done) = match self.evaluate(asked, &levels, valuation, wanted).await {
-                    Err(error) if self.care == Care::None => return Ok((Err(error), false)),
-                    evaluated => evaluated?,
-                };
+                let Evaluated { mut evaluation, inputs, done, circuits } =
+                    match self.evaluate(asked, &levels, valuation, wanted).await {
+                        Err(error) if self.care == Care::None => return Ok((Err(error), false)),
+                        evaluated => evaluated?,
+                    };
                 let plan = evaluation.plan.take();
                 wanted.extend(levels.wanted(evaluation.want));
                 is_light &= evaluation.is_light;
                 is_plain &= evaluation.form == Form::Plain;
-                methods.push(Method::Terms { evaluation: Box::new(evaluation), done, standing: levels.standing() });
+                methods.push(Method::Terms {
+                    evaluation: Box::new(evaluation),
+                    done,
+                    circuits,
+                    standing: levels.standing(),
+                });
                 let needs_gates = self.care == Care::Gated && asked.capture.query().has_failing_subquery();
                 (if needs_gates { provenance::gated(plan)? } else { plan }, inputs)
             };
@@ -337,7 +361,10 @@ impl BoundSelect<'_> {
         levels: &Levels<'_>,
         valuation: &Valuation<'_>,
         wanted: &mut Vec<Wanted>,
-    ) -> Result<(Evaluation, Inputs, Vec<Done>)> {
+    ) -> Result<Evaluated> {
+        if self.care == Care::None && self.call.dataflow.uses_circuits {
+            return self.ask_circuits(levels, valuation).await;
+        }
         let tables = |id| levels.input(id);
         let mut runner = Runner::new(&self.call.dataflow, asked.found, &tables);
         runner.executor = if self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
@@ -352,7 +379,20 @@ impl BoundSelect<'_> {
         };
         wanted.append(&mut runner.wanted);
         let inputs = runner.inputs(&evaluation.plan);
-        Ok((evaluation, inputs, runner.done.unwrap_or_default()))
+        Ok(Evaluated { evaluation, inputs, done: runner.done.unwrap_or_default(), circuits: None })
+    }
+
+    async fn ask_circuits(&self, levels: &Levels<'_>, valuation: &Valuation<'_>) -> Result<Evaluated> {
+        let (wired, mut circuits) = (levels.polynomials().wired(valuation), None);
+        if self.call.settings.fast_paths() && !self.is_long {
+            let (own, left) = levels.ask_circuits(self.call, wired.level, valuation).boxed().await?;
+            circuits = Some(Box::new(own));
+            if let Some((plan, inputs)) = left {
+                return Ok(Evaluated { evaluation: Evaluation { plan, ..wired }, inputs, done: vec![], circuits });
+            }
+        }
+        let evaluation = levels.polynomials().unwired(valuation, cost_context(self.call))?;
+        Ok(Evaluated { inputs: levels.inputs(evaluation.plan.sources()), evaluation, done: vec![], circuits })
     }
 
     async fn run(&self, dataflow: Dataflow, plan: Plan, inputs: Inputs, is_plain: bool) -> Result<Flow> {

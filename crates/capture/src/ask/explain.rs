@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use dataflow::RunReport;
+use dataflow::{RunReport, StageRun, Tally, Unwired};
 use exact::Result;
 use futures::TryStreamExt;
 use provenance::Form;
@@ -36,7 +36,31 @@ pub(super) async fn lines(
     let (mut steps_took, mut terms_read, mut nodes) = (Duration::ZERO, terms_in(&flow.report), flow.report.nodes);
     for (asked, method) in asked.iter().zip(methods) {
         lines.extend(method_lines(asked, &method));
-        let Method::Terms { done, .. } = method else { continue };
+        let Method::Terms { done, circuits, .. } = method else { continue };
+        for (number, stage) in circuits.and_then(|it| it.stages.ok()).into_iter().flatten().enumerate() {
+            steps += 1;
+            let (tally, title) = (stage.tally(), format!("Step {steps}"));
+            let terms = (tally.report.trace.terms_read + tally.trace.terms_read) as usize;
+            let mut line = format!("  {title}. {}: ", stage_text(number, &stage, &tally));
+            line += &match stage.ran {
+                Some((rows, on, took)) => {
+                    (steps_took, nodes) = (steps_took + took, nodes.max(on));
+                    let [rows, terms, on] =
+                        [counted(rows as usize, "row"), counted(terms, "term"), counted(on, "node")];
+                    format!("{rows}, {terms} read on {on}{}", timed(took))
+                }
+                None => format!("{} read, within the last plan", counted(terms, "term")),
+            };
+            terms_read = terms_read.map(|before| before + terms);
+            lines.push(line);
+            if began.is_some() {
+                lines.extend(tally.report.to_string().lines().map(|line| format!("    {line}")));
+            }
+            plans.push(title);
+            plans.extend((tally.answered > 0).then(|| format!("  In circuits: {}", tally.report.trace)));
+            plans.extend((tally.trace != Default::default()).then(|| format!("  Scanned: {}", tally.trace)));
+            plans.extend(stage.plan.to_string().lines().map(|line| format!("  {line}")));
+        }
         for step in done {
             steps += 1;
             steps_took += step.took;
@@ -72,18 +96,35 @@ fn method_lines(asked: &Asked<'_>, method: &Method) -> Vec<String> {
     match method {
         Method::Rerun(None) => vec![format!("Capture {name}: traced through its tables")],
         Method::Rerun(Some(reason)) => vec![format!("Capture {name}: rerun, because {}", reason.message)],
-        Method::Terms { evaluation, standing, .. } => {
+        Method::Terms { evaluation, standing, circuits, .. } => {
             let live = evaluation.live.text(&asked.capture.declaration);
             let how = match evaluation.form {
                 Form::Plain => "Read directly",
                 Form::Bracketed => "Bracketed: read directly, unless a rounding or an overflow is in doubt",
                 Form::Factorised => "Factorised: summed up into a coarser level's terms first",
                 Form::Patched => "Patched: only what changes is computed",
+                Form::Wired => "Wired: only what differs from the baseline is recomputed",
             };
             let level = format!("Capture {name}: level {}, {} terms, for {live}", evaluation.level, evaluation.terms);
-            vec![level, format!("  {how}"), format!("  {standing}")]
+            let mut lines = vec![level, format!("  {how}"), format!("  {standing}")];
+            let unwired = circuits.as_ref().and_then(|it| it.stages.as_ref().err());
+            lines.extend(unwired.filter(|it| **it != Unwired::Needless).map(|why| format!("  Not wired, since {why}")));
+            lines
         }
     }
+}
+
+/// Where a wired stage ran, and how.
+fn stage_text(number: usize, stage: &StageRun, tally: &Tally) -> String {
+    let runs = |count: u32, noun, how| (count > 0).then(|| format!("{}{how}", counted(count as usize, noun)));
+    let ways = [
+        runs(tally.answered, "circuit", ""),
+        runs(tally.missing, "scan", " for want of a circuit that is not built yet"),
+        runs(tally.refused, "scan", " that no circuit can spare"),
+    ];
+    let ways = Vec::from_iter(ways.into_iter().flatten());
+    let how = if ways.is_empty() { "too small for a circuit".into() } else { format!("by {}", ways.join(" and ")) };
+    format!("Open stage {number}, {}, {how}", if stage.is_for_each_shard { "for each shard" } else { "once" })
 }
 
 fn trace_lines(report: &RunReport) -> impl Iterator<Item = String> {

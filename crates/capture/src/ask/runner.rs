@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use algebra::{Fresh, Goal, Plan, Source, Statistics};
 use cluster::Segment;
-use dataflow::{Dataflow, Effort, Executor, Held, Input, Inputs, Key, Output, RunReport};
+use dataflow::{Dataflow, Effort, Executor, Extent, Held, Input, Inputs, Key, Output, RunReport};
 use exact::{Code, Result, Type, Vector};
 use fallback::Fallback;
 use futures::TryStreamExt;
@@ -20,7 +20,7 @@ use tables::{Found, from_cluster};
 use term_executor::{Batch, Layout};
 
 use super::{push_down, splice};
-use crate::levels::{Attempt, Chore, Wanted, in_background};
+use crate::levels::{Attempt, Chore, Wanted, build_circuits, in_background};
 use crate::stored::{Capture, terms_among};
 
 /// A scenario waits for a baseline that has each node read no more terms than this.
@@ -273,7 +273,7 @@ fn preparing(manifest: Segment) -> Key {
     Key::new(manifest, &"preparing")
 }
 
-/// Begins on the baselines of a capture that has just been committed, so that its first scenarios need not wait for them.
+/// Begins on the circuits or baselines of a capture that has just been committed, so that its first scenarios need not wait for them.
 pub(crate) fn prepare_later(dataflow: Dataflow, context: CostContext, name: String) {
     tokio::spawn(in_background(async move {
         let Some(snapshot) = dataflow.cluster.lookup(&name).await.map_err(from_cluster)? else { return Ok(()) };
@@ -287,7 +287,7 @@ pub(crate) fn prepare_later(dataflow: Dataflow, context: CostContext, name: Stri
     }));
 }
 
-/// Makes the samples and baselines of a capture's levels. That has the priority of the scans which it is to spare.
+/// Builds the circuits of a capture's levels, or makes their samples and baselines. That has the priority of the scans which it is to spare.
 pub(crate) async fn prepare(
     dataflow: &Dataflow,
     found: &Found,
@@ -295,6 +295,10 @@ pub(crate) async fn prepare(
     tables: &(dyn Fn(u32) -> Input + Sync),
     context: CostContext,
 ) -> Result<()> {
+    if dataflow.uses_circuits {
+        let awaited = Dataflow { is_awaited: true, ..dataflow.clone() };
+        return build_circuits(&awaited, found, polynomials, tables, Extent::Everywhere).await;
+    }
     let baseline = Valuation::baseline(&Capture::of(&found.entry)?.expect("it is a capture").declaration);
     let mut runner = Runner { is_patient: true, ..Runner::new(dataflow, found, tables) };
     polynomials.prepare(&baseline, context, &mut runner).await

@@ -142,7 +142,7 @@ impl Order {
             return Ok(None);
         }
         if effort == Effort::Make {
-            // Without its baselines, it could be slower than the level that it replaces.
+            // Without its circuits, it could be slower than the level that it replaces.
             prepare(dataflow, found, &polynomials, &|id| sink.input(id), *context).await?;
         }
         let listed = Listed {

@@ -16,9 +16,9 @@ mod merged;
 mod owned;
 mod sharded;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use algebra::{Distribution, Goal, Plan, Statistics};
 use bytes::Bytes;
@@ -65,6 +65,7 @@ pub struct CachedTable {
 pub(crate) struct Piece {
     encoded: Encoded,
     terms: Vec<Terms>,
+    digest: OnceLock<[u8; 32]>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -143,16 +144,15 @@ impl CachedTable {
     }
 
     /// What a run for these shards reads.
-    pub(crate) fn parts(&self, cache: &Cache, shards: &[Shard]) -> Result<Vec<Part>> {
+    pub(crate) fn pieces(&self, cache: &Cache, shards: &[Shard]) -> Result<Vec<Arc<Piece>>> {
         let of_shard = |shard: &Shard| match cache.get::<Made>(&self.key.part(shard)).as_deref() {
             Some(Ok(piece)) => Ok(piece.clone()),
             _ => Err(Error::new(Code::LOST, format!("the cached terms of shard {shard} are gone"))),
         };
-        let pieces = match &self.merged {
-            Some(piece) => vec![piece.clone()],
-            None => shards.iter().map(of_shard).collect::<Result<_>>()?,
-        };
-        Ok(pieces.iter().flat_map(|piece| &piece.terms).cloned().map(Part::Terms).collect())
+        match &self.merged {
+            Some(piece) => Ok(vec![piece.clone()]),
+            None => shards.iter().map(of_shard).collect(),
+        }
     }
 
     pub(crate) fn sent(&self) -> SentTable {
@@ -186,7 +186,7 @@ impl TryFrom<Encoded> for Piece {
 
     fn try_from(encoded: Encoded) -> Result<Piece> {
         let terms = encoded.segments.iter().cloned().map(Terms::open).collect::<Result<_>>()?;
-        Ok(Piece { encoded, terms })
+        Ok(Piece { encoded, terms, digest: OnceLock::new() })
     }
 }
 
@@ -197,6 +197,19 @@ impl Serialize for Piece {
 }
 
 impl Piece {
+    pub fn parts(pieces: &[Arc<Piece>]) -> Vec<Part> {
+        pieces.iter().flat_map(|piece| &piece.terms).cloned().map(Part::Terms).collect()
+    }
+
+    /// Of its segments' bytes.
+    pub fn digest(&self) -> [u8; 32] {
+        *self.digest.get_or_init(|| {
+            let mut hasher = blake3::Hasher::new();
+            self.encoded.segments.iter().for_each(|segment| _ = hasher.update(segment));
+            hasher.finalize().into()
+        })
+    }
+
     fn open(encoded: Encoded) -> Made {
         encoded.try_into().map(Arc::new)
     }

@@ -94,6 +94,8 @@ pub enum Form {
     Factorised,
     /// Some of its operators have kept or patched rows in their place.
     Patched,
+    /// It is left open, for circuits.
+    Wired,
 }
 
 /// One scenario on its way up a residual.
@@ -134,16 +136,18 @@ impl Polynomials {
 
     fn plain_at(&self, level: usize, valuation: &Valuation) -> Result<Evaluation> {
         let plan = valuation.apply(self.levels[level].residual.clone())?;
-        let live = self.levels[level].live.clone();
-        Ok(Evaluation {
-            plan,
-            form: if self.is_bracketed && self.cached == Some(level) { Form::Bracketed } else { Form::Plain },
-            is_light: false,
-            want: Want::LessWork,
-            level,
-            live,
-            terms: self.terms(level),
-        })
+        let form = if self.is_bracketed && self.cached == Some(level) { Form::Bracketed } else { Form::Plain };
+        Ok(Evaluation { plan, form, ..self.wired_at(level) })
+    }
+
+    /// The level whose circuits serve the scenario. The plan is the caller's to give.
+    pub fn wired(&self, valuation: &Valuation) -> Evaluation {
+        self.wired_at(self.smallest(&valuation.footprint()))
+    }
+
+    fn wired_at(&self, level: usize) -> Evaluation {
+        let (live, terms) = (self.levels[level].live.clone(), self.terms(level));
+        Evaluation { plan: Plan::unit(), form: Form::Wired, is_light: false, want: Want::LessWork, level, live, terms }
     }
 
     /// Does as much of the scenario as lets the rest be spared.
@@ -157,6 +161,15 @@ impl Polynomials {
         if let Some((plan, is_light)) = self.patched(&mut plain, valuation, context, runner).await? {
             return Ok(Evaluation { plan, form: Form::Patched, is_light, ..plain });
         }
+        self.as_quickest_scan(plain, valuation, context)
+    }
+
+    /// The scan for a scenario that no circuit serves.
+    pub fn unwired(&self, valuation: &Valuation, context: CostContext) -> Result<Evaluation> {
+        self.as_quickest_scan(self.filled(valuation)?, valuation, context)
+    }
+
+    fn as_quickest_scan(&self, plain: Evaluation, valuation: &Valuation, context: CostContext) -> Result<Evaluation> {
         let scan = self.as_scan(plain, valuation, context)?;
         let plan = if scan.terms >= context.long_scan_terms { distinct::all_in_two(scan.plan)? } else { scan.plan };
         Ok(Evaluation { plan: without_aliases(plan), ..scan })

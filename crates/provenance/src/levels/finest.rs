@@ -135,6 +135,7 @@ impl<'a> Subject<'a> {
                 premises: vec![],
                 terms: Default::default(),
                 survey: Default::default(),
+                digest: Default::default(),
             },
             unique,
         ))

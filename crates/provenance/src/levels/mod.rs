@@ -47,6 +47,9 @@ pub(crate) struct Level {
     pub terms: Memo<u64>,
     #[serde(skip)]
     pub survey: Memo<Survey>,
+    /// Of its residual.
+    #[serde(skip)]
+    pub digest: Memo<[u8; 32]>,
 }
 
 /// A query's provenance: its levels, the finest first. The terms themselves are with the [`crate::TermSink`].
@@ -77,6 +80,7 @@ impl Level {
             premises,
             terms: Memo::default(),
             survey: Memo::default(),
+            digest: Memo::default(),
         })
     }
 
@@ -93,7 +97,7 @@ impl Level {
 
 impl AsMut<Registry> for Polynomials {
     fn as_mut(&mut self) -> &mut Registry {
-        self.levels.iter_mut().for_each(|level| (level.terms, level.survey) = Default::default());
+        self.levels.iter_mut().for_each(|level| (level.terms, level.survey, level.digest) = Default::default());
         &mut self.registry
     }
 }
@@ -112,6 +116,20 @@ impl Polynomials {
     /// That of each level, the finest first.
     pub fn residuals(&self) -> impl Iterator<Item = &Plan> {
         self.levels.iter().map(|level| &level.residual)
+    }
+
+    /// A level's residual, and its digest, which is worked out only once.
+    pub fn open(&self, level: usize, digest_of: impl FnOnce(&Plan) -> [u8; 32]) -> (&Plan, [u8; 32]) {
+        let Level { residual, digest, .. } = &self.levels[level];
+        (residual, *digest.get(|| digest_of(residual)))
+    }
+
+    /// The cached level if there is one, or else those that serve some scenario, the smallest first.
+    pub fn levels_to_prepare(&self) -> Vec<usize> {
+        let serves = |level: &usize| self.smallest_committed(&self.levels[*level].live) == *level;
+        let mut levels = self.cached.map_or_else(|| (0..self.levels.len()).filter(serves).collect(), |own| vec![own]);
+        levels.sort_by_key(|level| self.terms(*level));
+        levels
     }
 
     /// That of the committed level which serves a scenario.

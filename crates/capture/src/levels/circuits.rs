@@ -1,0 +1,144 @@
+//! The circuits of a capture's levels: asking them, and having them built.
+//!
+//! | They are built | By | Where |
+//! |---|---|---|
+//! | after a capture's or a refresh's commit | the node that committed | everywhere |
+//! | when a node makes a capture warm, as after a restart | that node, at the lowest priority | its own |
+//! | with a level that is made on demand | the node that makes it | everywhere |
+//! | once a scenario has had to do without one | its coordinator | everywhere |
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use cluster::Segment;
+use dataflow::{Dataflow, Extent, Input, Inputs, Key, Open, StageRun, Unwired, Wired, Wiring};
+use exact::{Result, Value};
+use futures::FutureExt;
+use provenance::{Polynomials, Valuation};
+use statement::{Call, LevelCache};
+use tables::Found;
+
+use super::{Attempt, Chore, Levels, Wanted};
+use crate::stored::{Capture, terms_among};
+
+/// A capture with no more terms in all is not decoded to see whether it needs circuits.
+const NEGLIGIBLE_TERMS: u64 = 2000;
+
+/// What circuits have done for one scenario.
+pub(crate) struct Circuits {
+    pub stages: Result<Vec<StageRun>, Unwired>,
+    /// Absent unless it has a wiring.
+    building: Option<Building>,
+    since: Instant,
+}
+
+/// All that it takes to build a wiring's circuits.
+#[derive(Clone)]
+struct Building {
+    dataflow: Dataflow,
+    wiring: Arc<Wiring>,
+    inputs: Inputs,
+    parameters: Vec<Value>,
+}
+
+/// In the cache under a wiring's key: a scenario has waited for its circuits, and none has missed one since.
+struct Awaited;
+
+fn open<'a>(manifest: Segment, polynomials: &'a Polynomials, level: usize, tables: &dyn Fn(u32) -> Input) -> Open<'a> {
+    let (plan, digest) = polynomials.open(level, |plan| Key::new(manifest, plan).digest());
+    Open { manifest, plan, digest, inputs: terms_among(plan.sources(), tables) }
+}
+
+fn baseline_parameters(capture: &Capture) -> Vec<Value> {
+    Valuation::baseline(&capture.declaration).parameters().to_vec()
+}
+
+impl Levels<'_> {
+    /// Runs a level's wired stages for a scenario, and gives the plan that is left with its inputs. Without those, the level is to be scanned.
+    pub async fn ask_circuits(
+        &self,
+        call: &Call,
+        level: usize,
+        valuation: &Valuation<'_>,
+    ) -> Result<(Circuits, Option<(algebra::Plan, Inputs)>)> {
+        let (dataflow, since) = (&call.dataflow, Instant::now());
+        let unwired = |reason, building| Ok((Circuits { stages: Err(reason), building, since }, None));
+        let Some(snapshot) = &self.found.snapshot else { return unwired(Unwired::Needless, None) };
+        let (open, edits) = (open(snapshot.id(), self.polynomials(), level, &|id| self.input(id)), valuation.edits());
+        let wiring = match dataflow.wiring(&open, &edits)? {
+            Ok(wiring) => wiring,
+            Err(reason) => return unwired(reason, None),
+        };
+        let building = Building {
+            dataflow: Dataflow { is_awaited: true, ..dataflow.detached() },
+            wiring,
+            inputs: open.inputs,
+            parameters: baseline_parameters(self.capture),
+        };
+        let Building { wiring, inputs, .. } = &building;
+        if call.settings.level_cache() == LevelCache::Wait && dataflow.node.cache.get::<Awaited>(&wiring.key).is_none()
+        {
+            building.build().boxed().await?;
+            dataflow.node.cache.insert(wiring.key, Arc::new(Awaited), 0);
+        }
+        match dataflow.run_wired(wiring, inputs, edits).await? {
+            Ok(Wired { plan, inputs, stages }) => {
+                Ok((Circuits { stages: Ok(stages), building: Some(building), since }, Some((plan, inputs))))
+            }
+            Err(reason) => unwired(reason, Some(building)),
+        }
+    }
+}
+
+impl Building {
+    async fn build(&self) -> Result<()> {
+        self.dataflow.build_circuits(&self.wiring, &self.inputs, &self.parameters, Extent::Everywhere).await
+    }
+}
+
+impl Circuits {
+    /// For when the scenario's rows have been read. Gives the building of the circuits that it had to do without.
+    pub fn conclude(&mut self) -> Option<Wanted> {
+        let stages = self.stages.as_deref().unwrap_or_default();
+        if stages.iter().any(StageRun::was_answered_by_circuit) {
+            metrics::counter!("whatif_wired_scenarios_total").increment(1);
+        }
+        let has_missed = matches!(self.stages, Err(Unwired::NotBuilt)) || stages.iter().any(StageRun::has_missed);
+        let building = self.building.take().filter(|_| has_missed)?;
+        let (node, key) = (building.dataflow.node.clone(), building.wiring.key);
+        node.cache.remove::<Awaited>(&key);
+        let is_due = node.cache.get::<Attempt>(&key).is_none_or(|attempt| attempt.may_be_repeated());
+        is_due.then(|| Chore::new(&node, key, || async move { building.build().await }).wanted(self.since))
+    }
+}
+
+/// Builds those of the cached level if there is one, or else of all that scenarios may read, the smallest first.
+pub(crate) async fn build_circuits(
+    dataflow: &Dataflow,
+    found: &Found,
+    polynomials: &Polynomials,
+    tables: &(dyn Fn(u32) -> Input + Sync),
+    extent: Extent,
+) -> Result<()> {
+    let (Some(snapshot), Some(capture)) = (&found.snapshot, Capture::of(&found.entry)?) else { return Ok(()) };
+    for level in polynomials.levels_to_prepare() {
+        let open = open(snapshot.id(), polynomials, level, tables);
+        if let Ok(wiring) = dataflow.wiring(&open, &Default::default())? {
+            dataflow.build_circuits(&wiring, &open.inputs, &baseline_parameters(capture), extent).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Begins on this node's own circuits of a capture whose terms it has just opened.
+pub fn build_own_circuits(dataflow: &Dataflow, found: Found) {
+    let terms: u64 = found.entry.relations.iter().map(|relation| relation.statistics.rows).sum();
+    let Some(manifest) = found.snapshot.as_ref().map(|it| it.id()).filter(|_| terms > NEGLIGIBLE_TERMS) else { return };
+    let (node, dataflow) = (&dataflow.node, dataflow.clone());
+    let work = || async move {
+        let _turn = dataflow.node.circuits.long_pass.lock().await;
+        let Some(Capture { polynomials, .. }) = Capture::of(&found.entry)? else { return Ok(()) };
+        build_circuits(&dataflow, &found, &polynomials.content, &|id| polynomials.input(&found, id), Extent::Here).await
+    };
+    Chore::new(node, Key::new(manifest, &"own circuits"), work).begin();
+}
