@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use algebra::{Distribution, Plan, Source, estimate_rows, optimize, same_value_as};
+use algebra::{Distribution, Edit, Edits, Plan, Source, estimate_rows, optimize, same_value_as};
 use cluster::{Segment, Shard};
 use exact::{Column, Expr, Function, Members, Result, Roster, Type, Value, ZoneRules};
 use futures::future::BoxFuture;
@@ -24,7 +24,7 @@ use tables::{Format, Found, decode, encode, from_cluster, shard_of};
 use crate::cache::Key;
 use crate::input::{Input, Inputs, statistics};
 use crate::node::Dataflow;
-use crate::step::{Executor, Step};
+use crate::step::{Executor, Step, scans};
 
 /// A list of no more keys is written into the plan. It then spares the shards and files that have none of them.
 const LISTED_MAX: u64 = 4096;
@@ -154,10 +154,19 @@ pub enum Reach {
 impl Step {
     /// For a stage that is about to go to the shards: with the lists that no holder could find among its own.
     pub(crate) async fn with_foreign_lists(mut self) -> Result<Step> {
-        if has_roster(&self.plan) {
-            self.plan = self.listed(|split| if split.is_some() { Reach::Left } else { Reach::All }).boxed().await?;
+        let (reach, mut filled) =
+            (|split: Option<&[Value]>| if split.is_some() { Reach::Left } else { Reach::All }, None);
+        if let Some(wire) = self.wire.clone().filter(|wire| edits_have_roster(&wire.edits)) {
+            let edits = self.listed_edits(&wire.edits, reach).boxed().await?;
+            filled = Some(edits.fill(Plan::clone(&self.plan))?);
+            self.wire = Some(Arc::new(wire.with_edits(edits)));
+        } else if has_roster(&self.plan) {
+            self.plan = self.listed(reach).boxed().await?;
+            filled = Some(Plan::clone(&self.plan));
+        }
+        if let Some(plan) = filled {
             let mut recipes = BTreeSet::new();
-            self.plan.walk(&mut |operator| {
+            plan.walk(&mut |operator| {
                 operator.exprs().into_iter().for_each(|expr| {
                     expr.walk(&mut |part| {
                         if let Expr::Call { function: Function::Among(roster), .. } = part {
@@ -179,15 +188,63 @@ impl Step {
         if !has_roster(&self.plan) {
             return Ok(self.plan.clone());
         }
+        self.listed(|split| self.reach_of_run(shards, split)).boxed().await
+    }
+
+    /// Likewise for the edits of an open plan.
+    pub(crate) async fn edits_for(&self, edits: &Arc<Edits>, shards: &[Shard]) -> Result<Arc<Edits>> {
+        if !edits_have_roster(edits) {
+            return Ok(edits.clone());
+        }
+        self.listed_edits(edits, |split| self.reach_of_run(shards, split)).boxed().await.map(Arc::new)
+    }
+
+    fn reach_of_run(&self, shards: &[Shard], split: Option<&[Value]>) -> Reach {
         let home = |value: &Value| shard_of(value.stable_hash(), self.dataflow.cluster.shard_count());
-        let reach = |split: Option<&[Value]>| match split {
+        match split {
             Some(split) if !shards.is_empty() => {
                 let all = BTreeSet::from_iter(shards.iter().copied().chain(split.iter().map(home)));
                 Reach::Shards(all.into_iter().collect())
             }
             _ => Reach::All,
+        }
+    }
+
+    /// Those of the edits that act on this open plan. One statement may act in several places, so they count as homed only if all tests are.
+    async fn listed_edits(&self, all: &Edits, reach: impl Fn(Option<&[Value]>) -> Reach + Sync) -> Result<Edits> {
+        let (mut edits, mut splits) = (all.clone(), Some(vec![]));
+        let acts = |class: usize| {
+            self.plan
+                .contains(&|it| matches!(it, Plan::Vary { vary, .. } if vary.classes.iter().any(|own| own.0 == class)))
         };
-        self.listed(reach).boxed().await
+        edits.statements.retain(|(class, _)| acts(*class));
+        edits.inserted.retain(|table, _| scans(&self.plan, &Source::Inserted(table.clone())) > 0);
+        edits.fill(Plan::clone(&self.plan))?.walk(&mut |operator| {
+            for expr in operator.exprs().into_iter().filter(|expr| expr.has_roster()) {
+                let below = Homed::from_iter(operator.each_input().flat_map(|input| homed(input, &self.inputs)));
+                expr.walk(&mut |part| {
+                    if let Expr::Call { function: Function::Among(_), args, .. } = part {
+                        let own = same_value_as(&args[0]).and_then(|tested| below.get(&tested));
+                        splits = splits.take().zip(own).map(|(others, own)| [&others[..], own].concat());
+                    }
+                });
+            }
+        });
+        for (_, edit) in &mut edits.statements {
+            let (set, condition) = match edit {
+                Edit::Update { set, condition } => (&mut set[..], condition),
+                Edit::Delete { condition } => (&mut [][..], condition),
+                Edit::Insert { .. } => continue,
+            };
+            for expr in Vec::from_iter(set.iter_mut().map(|(_, value)| value).chain([condition])) {
+                self.dataflow.read_rosters(expr, |_| reach(splits.as_deref())).await?;
+            }
+        }
+        for rows in Vec::from_iter(edits.inserted.values_mut().flatten()) {
+            let own = Step::new(self.dataflow.clone(), rows.take(), &Inputs::new(), self.executor);
+            *rows = Arc::unwrap_or_clone(own.listed(|_| Reach::All).await?);
+        }
+        Ok(edits)
     }
 
     /// `reach` is given the heavy values of a tested column that is homed.
@@ -218,6 +275,14 @@ impl Step {
 
 fn has_roster(plan: &Plan) -> bool {
     plan.contains(&|operator| operator.exprs().into_iter().any(Expr::has_roster))
+}
+
+fn edits_have_roster(edits: &Edits) -> bool {
+    let of_statement = |(_, edit): &(usize, Edit)| {
+        edit.condition().is_some_and(Expr::has_roster)
+            || matches!(edit, Edit::Update { set, .. } if set.iter().any(|(_, value)| value.has_roster()))
+    };
+    edits.statements.iter().any(of_statement) || edits.inserted.values().flatten().any(has_roster)
 }
 
 /// Among the plan's columns. No operator makes a value for a column that it passes on, except NULL.
