@@ -1,4 +1,4 @@
-"""Has small captures answer from cached levels and kept baselines, as large ones do."""
+"""Has small captures answer from cached levels and circuits, as large ones do."""
 
 import copy
 import random
@@ -7,7 +7,7 @@ from .record import Call
 from .session import Session
 
 # What EXPLAIN says of them.
-SIGNS = {"a cached level": "A cached level covers it", "a kept baseline": "Took a kept baseline"}
+SIGNS = {"a cached level": "A cached level covers it", "a circuit": "In circuits"}
 
 
 def ask_warmly(session: Session, call: Call, capture: str, node: int, rng: random.Random) -> None:

@@ -114,6 +114,9 @@ struct FuzzFlags {
     /// Draw captures that allow ALL, and statements that fit only several lines together.
     #[arg(long)]
     generous: bool,
+    /// Ask the evaluator that circuits replace.
+    #[arg(long)]
+    without_circuits: bool,
     /// Ask every scenario also as a sweep of like ones, and share it out by COMPARE SHAPLEY.
     // Reaches plans for many points ten times as often. Off, since a case then takes several times as long. Turn it on after
     // a change to those plans. See journal/axis.md.
@@ -333,9 +336,20 @@ fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
         nested,
         recursive,
         functions,
+        without_circuits,
     } = flags;
-    let shapes =
-        fuzz::Shapes { outer_percent, with_changes, wide, bills, generous, families, nested, recursive, functions };
+    let shapes = fuzz::Shapes {
+        outer_percent,
+        with_changes,
+        wide,
+        bills,
+        generous,
+        families,
+        nested,
+        recursive,
+        functions,
+        without_circuits,
+    };
     let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, shapes };
     let report = fuzz::run(&options, |finding| {
         let path = flags.keep(&format!("{}.sql", finding.seed), &finding.psql_script)?;

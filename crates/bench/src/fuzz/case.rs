@@ -53,6 +53,8 @@ pub struct Shapes {
     pub recursive: bool,
     /// Whether expressions call functions that are written in SQL.
     pub functions: bool,
+    /// Whether scenarios go to the evaluator that circuits replace. A seed draws the same case either way.
+    pub without_circuits: bool,
 }
 
 impl Default for Shapes {
@@ -67,6 +69,7 @@ impl Default for Shapes {
             nested: false,
             recursive: false,
             functions: false,
+            without_circuits: false,
         }
     }
 }
@@ -150,6 +153,7 @@ impl Case {
         }
         // Most scenarios are the only one of their shape, and would never meet the level that is made for it.
         settings.extend((seed % 2 == 1).then_some("SET level_cache = wait"));
+        settings.extend(shapes.without_circuits.then_some("SET circuits = off"));
         let why_not = random.chance(WHY_NOT_PERCENT);
         let spelling = match random.between(0..=9) {
             0 => Spelling::Function,

@@ -18,10 +18,14 @@ use crate::{Agreement, Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 22] = [
+pub const WAYS: [&str; 26] = [
     "Read directly",
     "only the keys that are asked for",
     "Factorised",
+    "In circuits",
+    "once, by 1 circuit",
+    "within the last plan",
+    "Not wired",
     "Patched",
     "Compared a side",
     "Summed the changed terms",

@@ -6,6 +6,7 @@ use bench::{Connection, Service};
 use crate::WHATIF;
 
 const FACTS: u64 = 60_000;
+const SETTINGS: &str = "SET merge_limit_terms = 5000; SET long_scan_terms = 5000; SET level_cache = off";
 
 /// A table of facts `f`, and small tables around it. Thresholds are shrunk to suit their size, and only committed
 /// levels are read.
@@ -36,8 +37,20 @@ impl Star {
         star.table("p (k int, m int, h int, z numeric(6, 2)) DISTRIBUTED REPLICATED", 12 * 6 * 24, price)?;
         let tag = |row| vec![row % 200, row / 200, row % 7, row % 500];
         star.table("tags (b int, tag int, w numeric(6, 2), least int) DISTRIBUTED REPLICATED", 2000, tag)?;
-        star.client.execute("SET merge_limit_terms = 5000; SET long_scan_terms = 5000; SET level_cache = off")?;
+        star.client.execute(SETTINGS)?;
         Ok(star)
+    }
+
+    /// For the tests of the evaluator that circuits replace.
+    pub fn without_circuits(nodes: usize) -> Result<Star> {
+        let mut star = Star::on(nodes)?;
+        star.client.execute("SET circuits = off")?;
+        Ok(star)
+    }
+
+    pub fn reconnect(&mut self) -> Result<()> {
+        self.client = self.service.connect(0)?;
+        self.client.execute(SETTINGS).map(drop)
     }
 
     fn table(&mut self, definition: &str, rows: u64, row: impl Fn(u64) -> Vec<u64>) -> Result<()> {
@@ -172,7 +185,7 @@ fn variables_are_not_copied_and_still_cover_the_rows_that_the_query_drops() -> R
 
 #[test]
 fn sums_are_patched_through_any_operator_that_keeps_runs_apart() -> Result<()> {
-    let mut star = Star::on(1)?;
+    let mut star = Star::without_circuits(1)?;
     for query in [
         "SELECT k, sum(x) FROM f JOIN a USING (a) GROUP BY 1",
         "SELECT k, count(*), sum(least(total, 9000)) FROM (SELECT a, sum(x) total FROM f GROUP BY 1) t JOIN a USING (a) GROUP BY 1",
@@ -196,7 +209,7 @@ fn sums_are_patched_through_any_operator_that_keeps_runs_apart() -> Result<()> {
 
 #[test]
 fn a_group_that_loses_its_extreme_is_recomputed() -> Result<()> {
-    let mut star = Star::on(1)?;
+    let mut star = Star::without_circuits(1)?;
     let query = "SELECT h, max(id + x), min(id), count(*) FROM f GROUP BY 1";
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
     assert!(star.is_patched(query, "UPDATE f SET x = 99999 WHERE id = 4711; DELETE FROM f WHERE id = 5000")?);
@@ -206,7 +219,7 @@ fn a_group_that_loses_its_extreme_is_recomputed() -> Result<()> {
 
 #[test]
 fn a_patched_sum_shows_the_places_of_the_rows_that_are_left() -> Result<()> {
-    let mut star = Star::on(1)?;
+    let mut star = Star::without_circuits(1)?;
     let query = "SELECT h, sum(CASE WHEN id >= 1000 THEN 1 ELSE x * 0.000001 END)::text FROM f GROUP BY 1";
     star.capture(query, "DELETE FROM f")?;
     assert!(star.is_patched(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
@@ -265,7 +278,7 @@ fn a_join_on_the_hour_alone_is_known_to_multiply() -> Result<()> {
 
 #[test]
 fn a_table_that_is_read_twice_is_patched_on_both_ends() -> Result<()> {
-    let mut star = Star::on(1)?;
+    let mut star = Star::without_circuits(1)?;
     let query = "SELECT near.k, far.k AS far, sum(x) FROM f JOIN a near USING (a) LEFT JOIN a far ON far.a = f.id % 4000 GROUP BY 1, 2";
     star.capture(query, "UPDATE a SET k; DELETE FROM a")?;
     assert!(star.is_patched(query, "DELETE FROM a WHERE a IN (1, 2, 3); UPDATE a SET k = 0 WHERE a = 4")?);
@@ -274,7 +287,7 @@ fn a_table_that_is_read_twice_is_patched_on_both_ends() -> Result<()> {
 
 #[test]
 fn changed_runs_are_swapped_in_where_nothing_can_be_subtracted() -> Result<()> {
-    let mut star = Star::on(1)?;
+    let mut star = Star::without_circuits(1)?;
     let query = "SELECT a, max(x), count(DISTINCT h) FROM f GROUP BY 1 HAVING min(x) < 50";
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
     assert!(star.is_patched(query, "UPDATE f SET x = 1 WHERE id IN (7, 4711); DELETE FROM f WHERE a = 1")?);
@@ -283,7 +296,7 @@ fn changed_runs_are_swapped_in_where_nothing_can_be_subtracted() -> Result<()> {
 
 #[test]
 fn a_ranking_opens_the_changed_runs_and_the_best_of_the_others() -> Result<()> {
-    let mut star = Star::on(1)?;
+    let mut star = Star::without_circuits(1)?;
     for order in ["DESC", "ASC", "DESC NULLS LAST"] {
         let query = format!(
             "SELECT a, h, nullif(sum(x), 777) AS total FROM f GROUP BY 1, 2 ORDER BY 3 {order}, 1, 2 LIMIT 20 OFFSET 3"
@@ -298,7 +311,7 @@ fn a_ranking_opens_the_changed_runs_and_the_best_of_the_others() -> Result<()> {
 
 #[test]
 fn a_sum_of_zero_is_told_from_a_group_that_has_vanished() -> Result<()> {
-    let mut star = Star::on(3)?;
+    let mut star = Star::without_circuits(3)?;
     let query = "SELECT b, sum(x) FROM f GROUP BY 1";
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
     assert!(star.is_patched(query, "DELETE FROM f WHERE id IN (7, 4711)")?);

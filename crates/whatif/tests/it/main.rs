@@ -4,6 +4,7 @@ mod access;
 mod asking;
 mod backups;
 mod bounds;
+mod circuits;
 mod clients;
 mod cluster;
 mod cold_starts;

@@ -224,6 +224,7 @@ fn variables_that_do_not_fold_are_stored_once_and_still_cover_the_rows_that_the_
 #[test]
 fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
+    larkspur.client.execute("SET circuits = off")?;
     let allow = "UPDATE plans SET rate; UPDATE customers SET plan_id; UPDATE calls SET discount BY (call_id, seconds)";
     larkspur.finest(&revenue(), allow)?;
     let ways = [
@@ -235,14 +236,14 @@ fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()>
     ];
     ways.into_iter().try_for_each(|(statement, level, way)| assert_way(&mut larkspur, statement, level, way))?;
     // One kernel cannot do two aggregations.
-    larkspur.client.execute("RESET ALL")?;
+    larkspur.client.execute("RESET ALL; SET circuits = off")?;
     larkspur.finest(&format!("SELECT region, max(revenue) FROM ({}) months GROUP BY 1", revenue()), allow)?;
     assert_way(&mut larkspur, "UPDATE calls SET discount = 0.5 WHERE seconds < 100", "level 0", "Factorised")
 }
 
 fn assert_way(larkspur: &mut Larkspur, statement: &str, level: &str, way: &str) -> Result<()> {
     let scenario = format!("WHAT IF ({statement}) SELECT * FROM c ORDER BY 1, 2");
-    larkspur.client.execute("RESET ALL")?;
+    larkspur.client.execute("RESET ALL; SET circuits = off")?;
     let explained = larkspur.client.execute(&format!("EXPLAIN {scenario}"))?.golden_rows().concat().join("\n");
     assert!(explained.contains(level) && explained.contains(way), "{explained}");
     let quick = larkspur.client.execute(&scenario)?;
@@ -283,6 +284,7 @@ fn groups_that_no_value_of_a_parameter_lets_through_are_not_read() -> Result<()>
 #[test]
 fn a_few_rows_are_patched_in_even_if_only_their_table_has_classes() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
+    larkspur.client.execute("SET circuits = off")?;
     let query = "SELECT kind, sum(seconds * discount) FROM calls GROUP BY 1 ORDER BY 1";
     larkspur.finest(query, "UPDATE calls SET discount BY (call_id)")?;
     let scenario = "WHAT IF (UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)) SELECT * FROM c";

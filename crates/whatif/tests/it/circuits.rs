@@ -1,0 +1,163 @@
+//! That scenarios are answered by circuits, which are built ahead and go with their capture's version.
+
+use anyhow::{Context, Result};
+
+use crate::factorised::Star;
+use crate::governing::eventually;
+use crate::http::Http;
+
+/// Nothing folds in it.
+const CHARGES: &str = "SELECT k, count(*), sum(round(x * 1.7 / (id + 1), 2)) FROM f JOIN a USING (a) GROUP BY 1";
+const BILLS: &str = "SELECT a, sum(round(x * 1.7 / (id + 1), 2)) AS bill FROM f GROUP BY 1";
+const ONE_ROW: &str = "UPDATE f SET x = 999 WHERE id = 4711";
+
+fn analyzed(star: &mut Star, statements: &str, select: &str) -> Result<String> {
+    let explained = star.client.execute(&format!("EXPLAIN ANALYZE WHAT IF ({statements}) {select}"))?;
+    Ok(explained.golden_rows().concat().join("\n"))
+}
+
+fn is_all_wired(explained: &str) -> bool {
+    explained.contains("In circuits") && !explained.contains("not built yet") && !explained.contains("no circuit can")
+}
+
+/// Holds the answer to a rerun's until circuits give all of it.
+fn comes_to_be_wired(star: &mut Star, query: &str, statements: &str) {
+    eventually(&format!("circuits answer {statements} of {query}"), || {
+        star.ask(query, statements).unwrap();
+        is_all_wired(&analyzed(star, statements, "SELECT * FROM c").unwrap())
+    });
+    star.ask(query, statements).unwrap();
+}
+
+fn metric(http: &Http, name: &str) -> f64 {
+    http.get("/metrics").1.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0.0)
+}
+
+fn with_metrics() -> Result<(Star, Http)> {
+    let mut star = Star::on(1)?;
+    let http = Http::enable(&mut star.service, "127.0.0.1", &[]);
+    star.reconnect()?;
+    Ok((star, http))
+}
+
+#[test]
+fn each_kind_of_stage_is_wired_on_one_node_and_on_several() -> Result<()> {
+    let ranked = format!("SELECT a, bill FROM ({BILLS}) t ORDER BY bill DESC, a LIMIT 5");
+    let shared_out =
+        format!("WITH t AS ({BILLS}) SELECT a % 3, sum(round(bill / (SELECT sum(bill) FROM t), 6)) FROM t GROUP BY 1");
+    let running =
+        "SELECT h, sum(so_far) FROM (SELECT h, sum(x) OVER (PARTITION BY a ORDER BY id) so_far FROM f) t GROUP BY 1";
+    for nodes in [1, 3] {
+        let mut star = Star::on(nodes)?;
+        for query in [CHARGES, BILLS, &ranked, &shared_out, running] {
+            star.capture(query, "UPDATE f SET x, a; DELETE FROM f; INSERT INTO f")?;
+            for statements in [
+                ONE_ROW,
+                "INSERT INTO f VALUES (-2, 5, 5, 5, 5000), (-3, NULL, 0, 0, 7); DELETE FROM f WHERE a = 9 AND id <> 0",
+                // The rows then lie in other shards than their keys.
+                "UPDATE f SET a = a + 1, x = 1 WHERE id < 50",
+            ] {
+                comes_to_be_wired(&mut star, query, statements);
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_small_change_reads_few_terms_and_tells_where_the_time_went() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.capture(CHARGES, "UPDATE a SET k; UPDATE f SET x")?;
+    let statement = "UPDATE a SET k = 0 WHERE a IN (77, 78)";
+    comes_to_be_wired(&mut star, CHARGES, statement);
+    let told = analyzed(&mut star, statement, "SELECT * FROM c")?;
+    let (_, count) = told.split_once("Read in all: ").context("no count")?;
+    assert!(count.split(' ').next().context("no count")?.parse::<u32>()? < 5000, "{told}");
+    assert!(told.contains("Wired:") && told.contains(" recomputed, ") && told.contains("ms in steps"), "{told}");
+    Ok(())
+}
+
+#[test]
+fn a_select_reads_sharded_rows_beside_their_circuits() -> Result<()> {
+    let mut star = Star::on(3)?;
+    star.capture(BILLS, "UPDATE f SET x")?;
+    comes_to_be_wired(&mut star, BILLS, ONE_ROW);
+    for select in [
+        "SELECT sum(bill) FROM c WHERE a % 2 = 0",
+        "SELECT k, max(bill) FROM c JOIN a USING (a) GROUP BY 1",
+        "SELECT a, bill FROM c ORDER BY 2 DESC, 1 LIMIT 3",
+    ] {
+        let told = analyzed(&mut star, ONE_ROW, select)?;
+        assert!(is_all_wired(&told) && told.contains("within the last plan"), "{told}");
+        let [answer, rerun] = [select.to_owned(), format!("WITH c AS ({BILLS}) {select}")]
+            .map(|select| star.client.execute(&format!("WHAT IF ({ONE_ROW}) {select}")).unwrap());
+        assert!(answer.equals(&rerun, false), "{select}");
+    }
+    Ok(())
+}
+
+#[test]
+fn circuits_are_built_before_anyone_asks_and_go_with_their_version() -> Result<()> {
+    let (mut star, http) = with_metrics()?;
+    let is_ready = |star: &mut Star, when: &str, builds_before: f64| {
+        eventually(when, || metric(&http, "whatif_circuit_builds_total{outcome=\"built\"}") > builds_before);
+        let told = analyzed(star, ONE_ROW, "SELECT * FROM c").unwrap();
+        assert!(told.contains("In circuits"), "{when}: {told}");
+    };
+    // One run, and so one circuit, on any machine.
+    star.client.execute("RESET merge_limit_terms")?;
+    star.capture("SELECT h, sum(round(x * 1.7 / (id + 1), 2)) FROM f GROUP BY 1", "UPDATE f SET x")?;
+    is_ready(&mut star, "it is built after the commit", 0.0);
+    star.service.restart(0)?;
+    star.reconnect()?;
+    is_ready(&mut star, "it is built after a restart", 0.0);
+    star.client.execute("DELETE FROM f WHERE id = 9; REFRESH CAPTURE c")?;
+    is_ready(&mut star, "it is built after a refresh", 1.0);
+    assert!(metric(&http, "whatif_circuit_bytes") > 0.0);
+    star.client.execute("DROP CAPTURE c")?;
+    eventually("it goes", || metric(&http, "whatif_circuit_bytes") == 0.0);
+    Ok(())
+}
+
+#[test]
+fn a_node_that_takes_over_shards_keeps_its_own_circuit_and_gets_another() -> Result<()> {
+    let mut star = Star::on(5)?;
+    star.capture(CHARGES, "UPDATE f SET x")?;
+    comes_to_be_wired(&mut star, CHARGES, ONE_ROW);
+    star.service.kill(3)?;
+    assert!(analyzed(&mut star, ONE_ROW, "SELECT * FROM c")?.contains("In circuits"));
+    comes_to_be_wired(&mut star, CHARGES, ONE_ROW);
+    Ok(())
+}
+
+#[test]
+fn a_baseline_that_fails_is_tried_once_and_its_scenarios_are_scanned() -> Result<()> {
+    let (mut star, http) = with_metrics()?;
+    let query = "SELECT h, sum(x / (id - 7)) FROM f GROUP BY 1";
+    star.capture(query, "DELETE FROM f")?;
+    let (statement, failures) = ("DELETE FROM f WHERE id = 7", "whatif_circuit_builds_total{outcome=\"failed\"}");
+    star.client.execute("SET level_cache = wait")?;
+    for _ in 0..3 {
+        let told = star.ask(query, statement)?;
+        assert!(told.contains("baseline cannot be computed") || told.contains("no circuit can spare"), "{told}");
+    }
+    assert_eq!(metric(&http, failures), 1.0);
+    Ok(())
+}
+
+#[test]
+fn a_circuit_has_the_errors_of_a_rerun_and_no_others() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT h, sum(1000000 / x), sum(x)::integer FROM f WHERE x <> 1 GROUP BY 1";
+    star.capture(query, "UPDATE f SET x; INSERT INTO f; DELETE FROM f")?;
+    comes_to_be_wired(&mut star, query, ONE_ROW);
+    for (statements, code) in [
+        ("UPDATE f SET x = 0 WHERE id = 7", "22012"),
+        ("INSERT INTO f VALUES (-1, 1, 1, 99, 0)", "22012"),
+        ("UPDATE f SET x = 2147483647 WHERE id = 7", "22003"),
+    ] {
+        let outcome = star.client.run(&format!("WHAT IF ({statements}) SELECT * FROM c"))?;
+        assert_eq!(outcome.err().map(|failure| failure.code).as_deref(), Some(code), "{statements}");
+    }
+    star.ask(query, "DELETE FROM f WHERE id = 7; UPDATE f SET x = 5 WHERE 1 / (id - 7) = 1").map(drop)
+}
