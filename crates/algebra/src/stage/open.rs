@@ -32,7 +32,8 @@ pub fn stage_open(
     gather_rows_max: u64,
     thresholds: Thresholds,
 ) -> Result<OpenStages> {
-    let mut wanted = Columns::from_iter(head.columns());
+    let result = head.columns();
+    let mut wanted = Columns::from_iter(result.iter().copied());
     let place = under_head(&mut head, &mut wanted);
     let mut body = place.take();
     let keys = body.order().to_vec();
@@ -47,7 +48,7 @@ pub fn stage_open(
     let source = Source::Stage(staged.stages.len() as u32 - 1);
     let rows = Plan::Scan { source, columns: columns.into_iter().enumerate().collect() };
     *place = if keys.is_empty() { rows } else { Plan::Sort { input: Box::new(rows), keys } };
-    Ok(OpenStages { staged, head, presumed_fixed: planner.presumed_fixed.unwrap_or_default() })
+    Ok(OpenStages { staged, head: head.keep(result), presumed_fixed: planner.presumed_fixed.unwrap_or_default() })
 }
 
 /// Adds what the head reads to the `wanted`.
