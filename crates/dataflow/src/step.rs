@@ -392,8 +392,11 @@ impl Step {
             Some(permit) => permit.clone(),
             None => self.pool().permit(false).await?,
         };
+        let is_for_statement = !self.dataflow.fills_cache;
         let work = move || {
-            fail::fail_point!("statement::terms");
+            if is_for_statement {
+                fail::fail_point!("statement::terms");
+            }
             work()
         };
         match (shards.is_empty() && self.is_brief()).then(OnTheSpot::claim).flatten() {

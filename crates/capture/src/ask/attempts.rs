@@ -300,7 +300,7 @@ impl BoundSelect<'_> {
             return Ok((self.answer(plan, inputs, vec![method], false, true).await, true));
         }
         let (mut methods, mut parts, mut is_plain) = (vec![], vec![], true);
-        let mut is_light = self.tables.is_empty();
+        let (mut is_light, mut all_levels) = (self.tables.is_empty(), vec![]);
         for (asked, verdict) in self.asked.iter().zip(verdicts) {
             let (plan, inputs) = if let Verdict::Rerun(reason) = verdict {
                 is_light = false;
@@ -308,7 +308,7 @@ impl BoundSelect<'_> {
                 rerun::plan(self.call, asked, self.care == Care::Gated).boxed().await?
             } else {
                 let valuation = verdict.valuation().expect("it is no rerun");
-                let mut levels =
+                let levels =
                     levels::for_scenario(self.call, asked.found, asked.capture, valuation, self.may_lose_levels).await;
                 let Evaluated { mut evaluation, inputs, done, circuits } =
                     match self.evaluate(asked, &levels, valuation, wanted).await {
@@ -316,7 +316,6 @@ impl BoundSelect<'_> {
                         evaluated => evaluated?,
                     };
                 let plan = evaluation.plan.take();
-                wanted.extend(levels.wanted(evaluation.want));
                 is_light &= evaluation.is_light;
                 is_plain &= evaluation.form == Form::Plain;
                 methods.push(Method::Terms {
@@ -325,13 +324,22 @@ impl BoundSelect<'_> {
                     circuits,
                     standing: levels.standing(),
                 });
+                all_levels.push(levels);
                 let needs_gates = self.care == Care::Gated && asked.capture.query().has_failing_subquery();
                 (if needs_gates { provenance::gated(plan)? } else { plan }, inputs)
             };
             parts.push(CapturePlan { source: &asked.source, plan, inputs });
         }
         let (plan, inputs) = compose(self.plan, self.tables, parts)?;
-        Ok((self.answer(plan, inputs, methods, is_light, is_plain).await, is_plain))
+        let answered = self.answer(plan, inputs, methods, is_light, is_plain).await;
+        let wants = answered.iter().flat_map(|it| &it.methods).filter_map(|method| match method {
+            Method::Terms { evaluation, circuits, .. } => {
+                Some(circuits.as_ref().and_then(|it| it.want(cost_context(self.call))).unwrap_or(evaluation.want))
+            }
+            Method::Rerun(_) => None,
+        });
+        wanted.extend(all_levels.iter_mut().zip(wants).filter_map(|(levels, want)| levels.wanted(want)));
+        Ok((answered, is_plain))
     }
 
     fn narrow(&self, verdicts: &[Verdict<'_>]) -> Result<Option<(Evaluation, Inputs)>> {

@@ -14,7 +14,7 @@ use cluster::Segment;
 use dataflow::{Dataflow, Extent, Input, Inputs, Key, Open, StageRun, Unwired, Wired, Wiring};
 use exact::{Result, Value};
 use futures::FutureExt;
-use provenance::{Polynomials, Valuation};
+use provenance::{CostContext, Polynomials, Valuation, Want};
 use statement::{Call, LevelCache};
 use tables::Found;
 
@@ -23,6 +23,10 @@ use crate::stored::{Capture, terms_among};
 
 /// A capture with no more terms in all is not decoded to see whether it needs circuits.
 const NEGLIGIBLE_TERMS: u64 = 2000;
+/// To read one in so many terms of a long scan takes about as long as any request.
+const LIGHT_ONE_IN: u64 = 4;
+/// A term that changes is read as it was and as it is. Beyond so many times, most were read only to find those.
+const SCATTERED_TIMES: u64 = 4;
 
 /// What circuits have done for one scenario.
 pub(crate) struct Circuits {
@@ -97,6 +101,25 @@ impl Building {
 }
 
 impl Circuits {
+    /// What a level for just the scenario's shape could do for it, if circuits have shown that.
+    pub fn want(&self, context: CostContext) -> Option<Want> {
+        let (mut read, mut recomputed) = (0, 0);
+        for tally in self.stages.as_ref().ok()?.iter().map(StageRun::tally) {
+            if tally.missing + tally.refused > 0 {
+                return None;
+            }
+            read += tally.report.trace.terms_read;
+            recomputed += tally.report.work.iter().map(|work| work.recomputed).max().unwrap_or(0);
+        }
+        Some(if read < context.long_scan_terms / LIGHT_ONE_IN {
+            Want::FewTerms
+        } else if read > SCATTERED_TIMES * recomputed {
+            Want::Order
+        } else {
+            Want::LessWork
+        })
+    }
+
     /// For when the scenario's rows have been read. Gives the building of the circuits that it had to do without.
     pub fn conclude(&mut self) -> Option<Wanted> {
         let stages = self.stages.as_deref().unwrap_or_default();

@@ -221,10 +221,7 @@ impl Wire {
         let permit = step.pool().permit(false).await?;
         let (plan, edits, room_bytes) = (step.plan.clone(), self.edits.clone(), room_bytes(circuits));
         let limits = Limits { memory_bytes: room_bytes, thresholds: step.dataflow.thresholds };
-        let work = move || {
-            fail::fail_point!("circuit::build");
-            Circuit::build(&plan, &edits.parameters, &leaves, limits).map(Arc::new)
-        };
+        let work = move || Circuit::build(&plan, &edits.parameters, &leaves, limits).map(Arc::new);
         let (outcome, name, bug) = match step.pool().compute(permit, work).await {
             Ok(circuit) => (Ok(circuit), "built", None),
             Err(error) if error.cause() == Cause::TooLarge => (Err(Unwired::TooLarge), "too_large", None),
