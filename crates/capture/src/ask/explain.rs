@@ -103,7 +103,10 @@ fn method_lines(asked: &Asked<'_>, method: &Method) -> Vec<String> {
                 Form::Bracketed => "Bracketed: read directly, unless a rounding or an overflow is in doubt",
                 Form::Factorised => "Factorised: summed up into a coarser level's terms first",
                 Form::Patched => "Patched: only what changes is computed",
-                Form::Wired => "Wired: only what differs from the baseline is recomputed",
+                Form::Wired { is_bracketed: false } => "Wired: only what differs from the baseline is recomputed",
+                Form::Wired { is_bracketed: true } => {
+                    "Bracketed and wired: only what differs is recomputed, unless a rounding or an overflow is in doubt"
+                }
             };
             let level = format!("Capture {name}: level {}, {} terms, for {live}", evaluation.level, evaluation.terms);
             let mut lines = vec![level, format!("  {how}"), format!("  {standing}")];

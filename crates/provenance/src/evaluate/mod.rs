@@ -95,7 +95,7 @@ pub enum Form {
     /// Some of its operators have kept or patched rows in their place.
     Patched,
     /// It is left open, for circuits.
-    Wired,
+    Wired { is_bracketed: bool },
 }
 
 /// One scenario on its way up a residual.
@@ -147,7 +147,8 @@ impl Polynomials {
 
     fn wired_at(&self, level: usize) -> Evaluation {
         let (live, terms) = (self.levels[level].live.clone(), self.terms(level));
-        Evaluation { plan: Plan::unit(), form: Form::Wired, is_light: false, want: Want::LessWork, level, live, terms }
+        let form = Form::Wired { is_bracketed: self.is_bracketed && self.cached == Some(level) };
+        Evaluation { plan: Plan::unit(), form, is_light: false, want: Want::LessWork, level, live, terms }
     }
 
     /// Does as much of the scenario as lets the rest be spared.
