@@ -333,9 +333,12 @@ impl BoundSelect<'_> {
         let (plan, inputs) = compose(self.plan, self.tables, parts)?;
         let answered = self.answer(plan, inputs, methods, is_light, is_plain).await;
         let wants = answered.iter().flat_map(|it| &it.methods).filter_map(|method| match method {
-            Method::Terms { evaluation, circuits, .. } => {
-                Some(circuits.as_ref().and_then(|it| it.want(cost_context(self.call))).unwrap_or(evaluation.want))
-            }
+            Method::Terms { evaluation, circuits, .. } => Some(
+                circuits
+                    .as_ref()
+                    .and_then(|it| it.want(evaluation.terms, cost_context(self.call)))
+                    .unwrap_or(evaluation.want),
+            ),
             Method::Rerun(_) => None,
         });
         wanted.extend(all_levels.iter_mut().zip(wants).filter_map(|(levels, want)| levels.wanted(want)));

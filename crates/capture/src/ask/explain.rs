@@ -40,7 +40,7 @@ pub(super) async fn lines(
         for (number, stage) in circuits.and_then(|it| it.stages.ok()).into_iter().flatten().enumerate() {
             steps += 1;
             let (tally, title) = (stage.tally(), format!("Step {steps}"));
-            let terms = (tally.report.trace.terms_read + tally.trace.terms_read) as usize;
+            let terms = tally.rows_read() as usize;
             let mut line = format!("  {title}. {}: ", stage_text(number, &stage, &tally));
             line += &match stage.ran {
                 Some((rows, on, took)) => {

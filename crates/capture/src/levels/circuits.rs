@@ -25,8 +25,8 @@ use crate::stored::{Capture, terms_among};
 const NEGLIGIBLE_TERMS: u64 = 2000;
 /// To read one in so many terms of a long scan takes about as long as any request.
 const LIGHT_ONE_IN: u64 = 4;
-/// A term that changes is read as it was and as it is. Beyond so many times, most were read only to find those.
-const SCATTERED_TIMES: u64 = 4;
+/// A sieve passes over all terms. If it leaves fewer than one in so many, that is much of the work.
+const SCATTERED_ONE_IN: u64 = 4;
 
 /// What circuits have done for one scenario.
 pub(crate) struct Circuits {
@@ -102,19 +102,19 @@ impl Building {
 
 impl Circuits {
     /// What a level for just the scenario's shape could do for it, if circuits have shown that.
-    pub fn want(&self, context: CostContext) -> Option<Want> {
-        let (mut read, mut recomputed) = (0, 0);
+    pub fn want(&self, level_terms: u64, context: CostContext) -> Option<Want> {
+        let (mut read, mut has_sifted) = (0, false);
         for tally in self.stages.as_ref().ok()?.iter().map(StageRun::tally) {
             if tally.missing + tally.refused > 0 {
                 return None;
             }
-            read += tally.report.trace.terms_read;
-            recomputed += tally.report.work.iter().map(|work| work.recomputed).max().unwrap_or(0);
+            read += tally.rows_read();
+            has_sifted |= tally.report.trace.sieves > 0;
         }
-        Some(if read < context.long_scan_terms / LIGHT_ONE_IN {
-            Want::FewTerms
-        } else if read > SCATTERED_TIMES * recomputed {
+        Some(if has_sifted && read < level_terms / SCATTERED_ONE_IN {
             Want::Order
+        } else if read < context.long_scan_terms / LIGHT_ONE_IN {
+            Want::FewTerms
         } else {
             Want::LessWork
         })

@@ -84,6 +84,11 @@ pub(super) enum Standing {
 }
 
 impl Tally {
+    /// The terms that were scanned, and the rows that circuits have computed again. Not those that a sieve has only passed over.
+    pub fn rows_read(&self) -> u64 {
+        self.trace.terms_read + self.report.work.iter().map(|work| work.recomputed).sum::<u64>()
+    }
+
     pub(crate) fn add(&mut self, other: Tally) {
         self.answered += other.answered;
         self.missing += other.missing;
