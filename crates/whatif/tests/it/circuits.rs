@@ -72,7 +72,7 @@ fn a_small_change_reads_few_terms_and_tells_where_the_time_went() -> Result<()> 
     comes_to_be_wired(&mut star, CHARGES, statement);
     let told = analyzed(&mut star, statement, "SELECT * FROM c")?;
     let (_, count) = told.split_once("Read in all: ").context("no count")?;
-    assert!((20..5000).contains(&count.split(' ').next().context("no count")?.parse::<u32>()?), "{told}");
+    assert!((2..100).contains(&count.split(' ').next().context("no count")?.parse::<u32>()?), "{told}");
     assert!(told.contains("Wired:") && told.contains(" recomputed, ") && told.contains("ms in steps"), "{told}");
     Ok(())
 }
