@@ -247,12 +247,17 @@ impl Groups {
         (size as f64 <= size_max).then_some((groups, size))
     }
 
-    /// Also marks the rows that these groups had at the baseline.
-    fn mark_all_of(&self, groups: &[u32], runs: &mut [Run], scene: &Scene) {
+    /// The rows of a source that these groups had at the baseline.
+    fn rows_of(&self, groups: &[u32], numbering: &Numbering) -> Marks {
         let bits = bits_of(groups, self.sizes.len());
+        numbering.parts.iter().map(|part| rows_with(part, &bits)).collect()
+    }
+
+    /// Also marks those.
+    fn mark_all_of(&self, groups: &[u32], runs: &mut [Run], scene: &Scene) {
         for run in runs {
             let all = Marks::all(&scene.nodes[run.pass.from]);
-            let own = run.numbering.map(|it| Marks::from_iter(it.parts.iter().map(|part| rows_with(part, &bits))));
+            let own = run.numbering.map(|numbering| self.rows_of(groups, numbering));
             run.marks = own.map_or_else(|| all.clone(), |own| own.and(&all).or(&run.marks));
         }
     }

@@ -9,7 +9,7 @@ use term_executor::Inputs;
 use term_executor::factored::Table;
 
 use super::{Groups, Measure, Run};
-use crate::pass::{Numbering, Pass, Picked, Way};
+use crate::pass::{Pass, Picked, Way};
 use crate::scene::{Scene, View};
 use crate::tables::joined;
 use crate::values::{bits_of, look_up, places_among};
@@ -42,14 +42,23 @@ impl Groups {
             if marks.count() > 0 {
                 scene.recomputed += if view == View::After { marks.count() } else { 0 };
                 let mut tables = self.add_up(pass, Picked::Marked(&marks), way, measures, given(scene), scene)?;
-                if let Some(Numbering { name, .. }) = way.numbering {
-                    let groups = Vec::from_iter(tables.iter().map(|table| table.numbers(*name).to_vec()));
-                    if groups.iter().all(|own| self.is_old(lanes::extremes(own).1)) {
-                        numbered.0.extend(tables.drain(..).zip(groups));
-                    } else {
-                        // A row that came to no group at the baseline now does.
+                if let Some(numbering) = way.numbering {
+                    let mut has_strays = false;
+                    for table in tables.drain(..) {
+                        let groups = table.numbers(numbering.name);
+                        if self.is_old(lanes::extremes(&groups).1) {
+                            numbered.0.push((table, groups.to_vec()));
+                            continue;
+                        }
+                        let rows = lanes::set_places(&lanes::test(&groups, |group| self.is_old(group)));
+                        numbered.0.push((table.take(&rows), lanes::take(&groups, &rows, 0).to_vec()));
+                        has_strays = true;
+                    }
+                    if has_strays {
+                        // Rows that came to no group at the baseline now do.
+                        let strays = self.rows_of(&[self.table.rows as u32], numbering).and(&marks);
                         let way = Way { numbering: None, ..way };
-                        tables = self.add_up(pass, Picked::Marked(&marks), way, measures, given(scene), scene)?;
+                        tables = self.add_up(pass, Picked::Marked(&strays), way, measures, given(scene), scene)?;
                     }
                 }
                 by_value.extend(tables);
