@@ -202,8 +202,8 @@ No second reader has seen these yet.
 
 ## The order of equal values in older captures
 
-No second reader has seen this yet.
+A second reader (a model) found this sound, and asked for what its last sentence adds.
 
 | Check | Change |
 |---|---|
-| `migration_from_0_5`, `formats/shapes.slt` | They demanded that no capture of 0.5 is in doubt, and [one has to be](bugs/upgrade_changes_a_right_scenario_over_sorted_rows.md). Now exactly that one must be, its terms must refuse, and its rerun must give 0.5's rows. |
+| `migration_from_0_5`, `formats/shapes.slt` | They demanded that no capture of 0.5 is in doubt, and [one has to be](bugs/upgrade_changes_a_right_scenario_over_sorted_rows.md). Now exactly that one must be, its terms must refuse, and its rerun must give 0.5's rows. So must its terms once accepted and once refreshed, and it may not be stale. |

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1159 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1161 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -224,6 +224,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1159 are mended
 | [An UPDATE or DELETE failed on a row of another table that none of its own rows asked for](change_fails_on_a_row_that_nothing_asks_for.md) | A change that truly fails in that way runs twice. One with `EXISTS` or `IN` may now succeed where PostgreSQL's plan, a semi join, meets the row that nothing asks for. |
 | [A real `UPDATE` or `DELETE` missed an error that PostgreSQL raises](change_skips_a_conjunct_that_fails.md) | Conjuncts that are dearer than one that can fail skip no files. |
 | [Trailing spaces counted when a `varchar` was compared with a `character`](character_compares_with_trailing_spaces.md) | Those refusals, also for an older `text` column, whose answer was right; `ALTER COLUMN … TYPE` records the type. A parameter of type `character[]` is refused. Such a comparison with a `varchar` skips no files. An older capture that has such a comparison is now bound to another plan, and so is rerun until it is refreshed. The format has a new optional field, `is_varchar`, and two new variants, `Function::Unpadded` and `Argument::Character`, which an older node refuses where they occur. |
+| [A circuit misses rows of an `EXISTS` whose key is cast](circuit_misses_rows_of_an_existence_test.md) |  |
 | [A class on a table that the query does not read froze that table](class_on_a_table_that_the_query_does_not_read_freezes_it.md) | A capture that already has such a line keeps it until `CREATE OR REPLACE CAPTURE`. |
 | [ORDER BY and LIMIT after a query in parentheses applied to its result](clauses_after_a_parenthesis.md) | A clause that comes twice is now `42601`, as in PostgreSQL. |
 | [A client that asks for a time zone when it connects gets the dates of UTC](clients_time_zone_is_dropped.md) | None in UTC. In another zone a conversion is computed a row at a time, and rules out no file. |
@@ -343,6 +344,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1159 are mended
 | [An interval on `pg_catalog` was written in ISO 8601](interval_on_pg_catalog_is_misspelt.md) |  |
 | [On `pg_catalog`, three days were not longer than one](intervals_on_pg_catalog_are_compared_by_their_parts.md) |  |
 | [An UPDATE with a subquery reported a NULL where PostgreSQL reports a later column's overflow](joined_update_checks_not_null_too_early.md) |  |
+| [`json_agg` of arrays puts a line feed before a NULL](json_agg_of_arrays_breaks_the_line_before_a_null.md) |  |
 | [A JSON file of one line was taken for a header](json_is_taken_for_a_header.md) |  |
 | [Under grouping sets, a key in another spelling was not found where PostgreSQL finds it](key_in_another_spelling.md) | A stored capture whose subtotals had the mistake binds to another plan, so it is rerun until it is refreshed. `d AT TIME ZONE 'UTC'` under `ROLLUP (d::timestamptz)` alone now gets `42803`, as in PostgreSQL. |
 | [Under grouping sets, `HAVING` took a key's value where PostgreSQL has taken the key apart](key_is_found_in_an_or_that_having_factors.md) | `HAVING k > 1 AND b OR k > 1 AND e` is refused under `ROLLUP (b OR e)`. |

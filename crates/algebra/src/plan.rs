@@ -239,6 +239,11 @@ impl Fresh {
         Fresh(defined.iter().map(|column| column.id + 1).max().unwrap_or(0))
     }
 
+    /// Goes on beyond these too.
+    pub fn pass(&mut self, columns: &[Column]) {
+        self.0 = columns.iter().map(|column| column.id + 1).fold(self.0, u32::max);
+    }
+
     /// A column with the next number.
     pub fn column(&mut self, ty: Type) -> Column {
         self.0 += 1;

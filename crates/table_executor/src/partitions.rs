@@ -122,7 +122,7 @@ struct Held {
     long_bytes: usize,
     /// For as long as they could still be scattered.
     memory: MemoryReservation,
-    /// For a single partition, which cannot be.
+    /// For a single partition, which cannot be, and for rows that are being handed on.
     memory_of_one: MemoryReservation,
 }
 
@@ -166,6 +166,9 @@ impl Held {
 
     fn sorted(self, arrangement: Arc<Arrangement>) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send> {
         let Held { batches, mut entries, long_bytes, memory, memory_of_one, .. } = self;
+        // They can no longer spill, so they take no share from an operator above that can.
+        memory_of_one.grow(memory.free());
+        drop(memory);
         let whole = |place: usize| concat(&Vec::from_iter(batches.iter().map(|rows| rows.column(place).as_ref())));
         let width = if batches.is_empty() { 0 } else { arrangement.schema.fields().len() };
         let columns: Vec<ArrayRef> = (0..width).map(whole).collect::<Result<_, _>>().map_err(ours)?;
@@ -188,7 +191,7 @@ impl Held {
         let rows_max = (HANDED_BYTES_MAX * entries.len() / long_bytes.max(1)).clamp(1, BATCH_ROWS);
         let mut start = 0;
         Ok(std::iter::from_fn(move || {
-            _ = (&memory, &memory_of_one);
+            _ = &memory_of_one;
             let rest = entries.get(start..).filter(|rest| !rest.is_empty())?;
             let last = rest[rows_max.min(rest.len()) - 1].partition();
             let count = rest.partition_point(|entry| entry.partition() <= last);

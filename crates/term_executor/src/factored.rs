@@ -1,7 +1,5 @@
 //! The executor's own forms of rows, for a caller that keeps some between runs.
 
-use std::borrow::Cow;
-
 use algebra::{Plan, SortKey};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Column, Columns, Result, Type, lanes};
@@ -43,7 +41,7 @@ impl Runner {
     }
 
     fn run(&mut self, plan: &Plan, inputs: &Inputs, needed: &Columns, sink: Sink) -> Result<()> {
-        let mut run = Run { inputs: Cow::Borrowed(inputs), context: Context::new(plan, self.limits) };
+        let mut run = Run::of(plan, inputs, self.limits);
         let outcome = run.frames(plan, needed, sink);
         self.trace.add(run.context.trace);
         outcome

@@ -100,7 +100,14 @@ pub type Sink<'s> = &'s mut dyn FnMut(Frame, &mut Context) -> Result<()>;
 
 impl<'a> Run<'a> {
     pub fn of(plan: &Plan, inputs: &'a Inputs, limits: Limits) -> Run<'a> {
-        Run { inputs: Cow::Borrowed(inputs), context: Context::new(plan, limits) }
+        let mut context = Context::new(plan, limits);
+        // Frames come with all their columns, also those that the plan does not scan.
+        for part in inputs.values().flatten() {
+            if let Part::Computed(computed) = part {
+                context.fresh.pass(&computed.columns);
+            }
+        }
+        Run { inputs: Cow::Borrowed(inputs), context }
     }
 
     pub fn answer(mut self, plan: &Plan) -> Result<Answer> {

@@ -67,5 +67,8 @@ proptest! {
 fn chosen_seeds() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..300".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).inspect(|seed| println!("seed {seed}")).for_each(check);
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        check(seed);
+    }
 }

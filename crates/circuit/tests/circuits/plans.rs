@@ -231,7 +231,11 @@ impl Drawer {
             }
             (Some(a), Some(b)) if self.chance(0.3) => on.push(call(equal, [a.into(), b.into()])),
             _ if table == 2 && self.chance(0.3) => {}
-            _ => on.push(call(equal, [self.whole(&ours, false), self.whole(&theirs, false)])),
+            _ => {
+                // The executor gives such a key a name of its own.
+                let narrow = if self.chance(0.4) { Type::Int4 } else { Type::Int8 };
+                on.push(call(equal, [self.whole(&ours, false), self.whole(&theirs, false).cast(narrow).unwrap()]))
+            }
         }
         if self.chance(0.3) {
             let comparison = if self.chance(0.3) { Function::Equal } else { Function::Less };

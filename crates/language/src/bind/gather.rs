@@ -16,6 +16,7 @@ use super::call::argument_list;
 use super::nested::{array_of, json_family, text};
 use super::subquery::single_column;
 use crate::build::decorrelate::SubqueryKind;
+use crate::build::expr::is_null;
 use crate::build::grouping::{Aggregates, GroupingSets};
 use crate::build::window::OrderItem;
 
@@ -110,7 +111,11 @@ impl Binder<'_> {
         if maker == Function::MakeArray {
             array_of(values[0].ty())?;
         }
-        Ok(vec![self.typing.dates.call(maker, values)?, text(if has_lines { ", \n " } else { ", " })])
+        let separator = match has_lines {
+            true => Expr::call(Function::Case, vec![is_null(values[0].clone()), text(", "), text(", \n ")])?,
+            false => text(", "),
+        };
+        Ok(vec![self.typing.dates.call(maker, values)?, separator])
     }
 
     /// `ARRAY(SELECT …)`, whose members come in the query's order.

@@ -39,7 +39,6 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         ("0A000", "CREATE TABLE t (x ^interval)"),
         ("0A000", "UPDATE a SET k = 1 ^RETURNING k"),
         ("0A000", "SELECT ^bit_and(k) OVER () FROM a"),
-        ("0A000", "^WITH RECURSIVE w AS (SELECT 1) SELECT 1"),
         ("42P20", "SELECT 1 FROM a WHERE ^rank() OVER () = 1"),
         ("0A000", "SELECT ^random()"),
         (

@@ -37,6 +37,7 @@ SELECT max(to_jsonb(k)) FROM a
 SELECT k, jsonb_agg(x ORDER BY id), json_agg(s ORDER BY id DESC)::text FROM a GROUP BY k
 SELECT jsonb_agg(a ORDER BY id), jsonb_agg(DISTINCT k), jsonb_agg(id) FILTER (WHERE id > 9) FROM a
 SELECT json_agg(t ORDER BY id)::text FROM (SELECT id, x FROM a) t
+SELECT json_agg(v ORDER BY n)::text FROM (VALUES (1, ARRAY[1]), (2, NULL), (3, ARRAY[2])) t (n, v)
 SELECT k, jsonb_object_agg(id, x), json_object_agg(id, s ORDER BY id)::text FROM a GROUP BY k
 SELECT jsonb_object_agg(k, x) FROM a
 SELECT id, (SELECT jsonb_agg(t ORDER BY b.id, t) FROM b WHERE b.k = a.k) FROM a

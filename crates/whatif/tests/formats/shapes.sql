@@ -1,5 +1,5 @@
--- What scripts/freeze-format has version 0.5.0 run after depot.sql: sound captures of many shapes, of which none may turn
--- stale or fall into doubt in a later release. shapes.slt has the answers that it gave.
+-- What scripts/freeze-format has version 0.5.0 run after depot.sql: captures of many shapes, of which none may turn stale
+-- in a later release, and only `equal_numbers` fall into doubt. shapes.slt has the answers that it gave.
 CREATE SCHEMA shapes;
 SET search_path = shapes, public;
 

@@ -15,6 +15,13 @@ fn check_whole(service: &Service) -> Result<()> {
     let client = &mut service.connect(service.node_count() - 1)?;
     let doubted = client.execute("SELECT name FROM whatif.captures WHERE reason LIKE 'in doubt%'")?.golden_rows();
     assert_eq!(doubted, [["shapes.equal_numbers"]]);
+    let rerun = client.execute("TABLE shapes.equal_numbers")?.golden_rows();
+    client.execute("SET undeclared = refuse")?;
+    for mend in ["ALTER CAPTURE shapes.equal_numbers ACCEPT", "REFRESH CAPTURE shapes.equal_numbers"] {
+        client.execute(mend)?;
+        assert_eq!(client.execute("TABLE shapes.equal_numbers")?.golden_rows(), rerun, "{mend}");
+    }
+    client.execute("RESET undeclared")?;
     client.execute("DROP SCHEMA shapes CASCADE")?;
     bench::golden::run(service, &formats().join("depot.slt"))?;
     for capture in client.execute("SELECT name FROM whatif.captures")?.golden_rows().concat() {
