@@ -51,3 +51,20 @@ The steps were made together, and the last column is what the profiles showed. N
 
 `tests/circuits` draws open plans, segments with masks, and scenarios, and holds each answer and error to the filled plan's. It shrinks the thresholds at random, so that small tables take the ways of large ones.
 `work.rs` counts the rows that are computed again, since a circuit that gave up on every node would pass the first test.
+
+It did not find [the first wrong answer](bugs/circuit_misses_rows_of_an_existence_test.md), which a tester's random SQL did. The generator draws plans, and so lacks what only the binder makes.
+
+## Where the time still goes
+
+The whole replay, on quiet cores, with 0.7 ms added for a request: the first version had a median of 40 times and a slowest tenth of 5.0, the next 50 and 5.9, and with the three ways of `groups` 53 to 59 and 5.7 to 7.1.
+Single scenarios vary by twice from run to run, so that last step is not shown to gain. The slowest are of five kinds, by `--explain` and `perf`:
+
+| Kind | Example | What happens | What should help |
+|---|---|---|---|
+| Every term changes | `touch_every_term`, `forecast`, `hub_strain` | The circuit is a scan, and up to twice as slow as one: a stored group number has to be unpacked, where the scan takes its keys from dimensions. | Add up by the keys when all rows are marked and groups are few. Levels that fold. |
+| The marked terms are scattered | `one_creamery_bids_up`, `a_wet_summer` | 5% of the terms take 55% of a scan's time, in narrowing frames, runs and strips. | Sorted leaves, or a level in that order. |
+| A `DISTINCT` count carries the sums | `cheese_sells_better` | The sums pass through 440,000 groups that only the count needs. | Terms for the sums apart from those for the count. |
+| A first match is a window | `replace_a_chute`, `a_bench_read_low` | All candidates are kept and ranked: 246 MiB for one. | A step that takes the first candidate that passes. |
+| An order changes | `plan_changes_take_effect_later`, `everyone_settles_later` | Touched partitions are sorted whole. | Merge the moved rows in. |
+
+Equal subplans, as the copies of a `WITH` query, are not shared yet, and a recursion is run whole.
