@@ -207,3 +207,16 @@ A second reader (a model) found this sound, and asked for what its last sentence
 | Check | Change |
 |---|---|
 | `migration_from_0_5`, `formats/shapes.slt` | They demanded that no capture of 0.5 is in doubt, and [one has to be](bugs/upgrade_changes_a_right_scenario_over_sorted_rows.md). Now exactly that one must be, its terms must refuse, and its rerun must give 0.5's rows. So must its terms once accepted and once refreshed, and it may not be stale. |
+
+## Circuits
+
+A second reader (a model) found the fault tests as strict as before, and that four checks had lost their hold on the default.
+
+| Check | Change |
+|---|---|
+| `promises/warmth.py`, `bugs/history.py` | They demand signs of circuits, where they demanded kept baselines. The second also demands that a drop frees them. |
+| `evaluator.rs`, seven tests of `factorised.rs`, two of `provisioning.rs` | They test the former evaluator's ways, and so turn circuits off. Since the second reading each answer is also held to its rerun with circuits on. |
+| `fuzz.rs` | The former evaluator's ways are demanded in a run of their own. With circuits, one scenario in ten must be wired. **No run with circuits demands a factorised scan.** |
+| `scale/hour` | People, quotes and programs are three users, so its results cannot be compared with earlier ones. |
+
+Two things that were tested have no twin under circuits: that a scenario does not wait for one that is missing, and that one which names a key asks one node. The second does not hold.

@@ -41,7 +41,7 @@ impl Star {
         Ok(star)
     }
 
-    /// For the tests of the evaluator that circuits replace.
+    /// For the tests of the evaluator that circuits replace. [`Star::ask`] holds both to the rerun.
     pub fn without_circuits(nodes: usize) -> Result<Star> {
         let mut star = Star::on(nodes)?;
         star.client.execute("SET circuits = off")?;
@@ -75,6 +75,13 @@ impl Star {
         let answer = self.client.execute(&scenario)?;
         assert!(answer.equals(&rerun, false), "{statements}\n{answer}\n{rerun}");
         let explained = self.explain(&scenario)?;
+        if self.client.execute("SHOW circuits")?.scalar() == Some("off") {
+            let waits = self.client.execute("SHOW level_cache")?.scalar().unwrap_or_default().to_owned();
+            self.client.execute("SET circuits = on; SET level_cache = wait")?;
+            let wired = self.client.execute(&scenario)?;
+            assert!(wired.equals(&rerun, false), "by circuits: {statements}\n{wired}\n{rerun}");
+            self.client.execute(&format!("SET circuits = off; SET level_cache = {waits}"))?;
+        }
         Ok(explained.split("Stage").next().unwrap_or_default().into())
     }
 

@@ -48,7 +48,7 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shape
     assert!(!shapes.with_changes || changes >= report.cases, "too few changes were made:\n{report}");
     // One scenario in 400 loses an extreme, and only a few cases repeat an aggregate. `evaluator` has a test of that.
     // A baseline that a scenario did without is mostly there by the time that it is explained, and so is a circuit.
-    // Few results are large enough to stay in their shards. `circuits` has tests of both.
+    // Few results are large enough to stay in their shards. `circuits` has a test of those.
     let is_rare = |way: &str| {
         way.contains("Computed once")
             || way.contains("only the keys")

@@ -247,6 +247,10 @@ fn assert_way(larkspur: &mut Larkspur, statement: &str, level: &str, way: &str) 
     let explained = larkspur.client.execute(&format!("EXPLAIN {scenario}"))?.golden_rows().concat().join("\n");
     assert!(explained.contains(level) && explained.contains(way), "{explained}");
     let quick = larkspur.client.execute(&scenario)?;
+    larkspur.client.execute("RESET circuits")?;
+    let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
+    assert!(explained.contains(level), "{explained}");
+    assert!(quick.equals(&larkspur.client.execute(&scenario)?, true), "by circuits: {statement}");
     larkspur.client.execute("SET long_scan_terms = '1000M'")?;
     larkspur.client.execute("SET fast_paths = off")?;
     assert!(quick.equals(&larkspur.client.execute(&scenario)?, true), "{statement}");
@@ -292,6 +296,8 @@ fn a_few_rows_are_patched_in_even_if_only_their_table_has_classes() -> Result<()
     assert!(explained.contains("Patched"), "{explained}");
     let rerun = query.replace("discount", "CASE WHEN call_id IN (7, 4711) THEN 0.5 ELSE discount END");
     let rerun = larkspur.client.execute(&rerun)?;
+    assert!(larkspur.client.execute(scenario)?.equals(&rerun, true));
+    larkspur.client.execute("RESET circuits; SET level_cache = wait")?;
     assert!(larkspur.client.execute(scenario)?.equals(&rerun, true));
     Ok(())
 }
