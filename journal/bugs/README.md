@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1161 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1162 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -225,6 +225,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1161 are mended
 | [A real `UPDATE` or `DELETE` missed an error that PostgreSQL raises](change_skips_a_conjunct_that_fails.md) | Conjuncts that are dearer than one that can fail skip no files. |
 | [Trailing spaces counted when a `varchar` was compared with a `character`](character_compares_with_trailing_spaces.md) | Those refusals, also for an older `text` column, whose answer was right; `ALTER COLUMN … TYPE` records the type. A parameter of type `character[]` is refused. Such a comparison with a `varchar` skips no files. An older capture that has such a comparison is now bound to another plan, and so is rerun until it is refreshed. The format has a new optional field, `is_varchar`, and two new variants, `Function::Unpadded` and `Argument::Character`, which an older node refuses where they occur. |
 | [A circuit misses rows of an `EXISTS` whose key is cast](circuit_misses_rows_of_an_existence_test.md) |  |
+| [A circuit repeats the pairs of a search](circuit_repeats_the_pairs_of_a_search.md) | Such a scenario stores its pairs once. |
 | [A class on a table that the query does not read froze that table](class_on_a_table_that_the_query_does_not_read_freezes_it.md) | A capture that already has such a line keeps it until `CREATE OR REPLACE CAPTURE`. |
 | [ORDER BY and LIMIT after a query in parentheses applied to its result](clauses_after_a_parenthesis.md) | A clause that comes twice is now `42601`, as in PostgreSQL. |
 | [A client that asks for a time zone when it connects gets the dates of UTC](clients_time_zone_is_dropped.md) | None in UTC. In another zone a conversion is computed a row at a time, and rules out no file. |

@@ -30,7 +30,7 @@ pub struct Node {
     /// A table is one part, and so is each segment of terms.
     pub parts: Vec<Part>,
     pub kind: Kind,
-    /// Whether other nodes hold its numbers, so that it can never be [replaced](Now::Replaced).
+    /// Whether it is a search's pairs or one of their sides, so that it can never be [replaced](Now::Replaced).
     pub is_referred_to: bool,
 }
 

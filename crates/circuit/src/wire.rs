@@ -408,6 +408,8 @@ impl Wirer<'_> {
         let pairs_max = self.nodes[left].rows() * candidates / thresholds.shrink(CANDIDATES_A_PAIR_MIN);
         match self.kept(search, &names, &names.into()) {
             Ok(pairs) if self.nodes[pairs].rows() <= pairs_max => {
+                // In the place of its rows, its plan would scan both sides beside the joins that follow, under the same names.
+                self.nodes[pairs].is_referred_to = true;
                 let mut stream = self.numbered(pairs);
                 for (id, name) in ends {
                     self.nodes[id].is_referred_to = true;

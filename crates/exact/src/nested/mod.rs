@@ -104,21 +104,24 @@ pub(crate) fn apply(
         .or_else(|| edit::apply(function, args, types).transpose())
 }
 
-/// Arrays, or JSON that is all lists or all objects, as one. Only a `json` shows the separator.
-pub(crate) fn joined(parts: impl Iterator<Item = Value>, separator: &str, ty: Type) -> Result<Value> {
-    let (mut texts, mut bytes) = (Vec::new(), 0);
-    for part in parts {
+/// Arrays, or JSON that is all lists or all objects, as one. Only a `json` shows the separator that each has before it.
+pub(crate) fn joined(parts: impl Iterator<Item = (Value, Value)>, ty: Type) -> Result<Value> {
+    let (mut texts, mut inside, mut bytes) = (Vec::new(), String::new(), 0);
+    for (separator, part) in parts {
         let Value::Text(text) = part else { continue };
         // The whole does not keep each part's brackets or head.
         bytes += text.len() - if ty.member().is_none() { 2 } else { 0 };
         check_size(bytes)?;
+        if ty == Type::Json {
+            inside.extend(separator.to_text(Type::Text).filter(|_| !texts.is_empty()));
+            inside.push_str(&text[1..text.len() - 1]);
+        }
         texts.push(text);
     }
     match ty {
         _ if texts.is_empty() => Ok(Value::Null),
         Type::Jsonb => edit::concatenated(&Vec::from_iter(texts.iter().map(|code| Item(code)))),
         Type::Json => {
-            let inside = Vec::from_iter(texts.iter().map(|json| &json[1..json.len() - 1])).join(separator);
             written::value(&if texts[0].starts_with('[') { format!("[{inside}]") } else { format!("{{ {inside} }}") })
         }
         _ => code::finish(&texts.concat()),

@@ -110,9 +110,8 @@ fn interpolated([low, high]: [Value; 2], share: f64, ty: Type) -> Result<Value> 
 /// The texts of these rows, each but the first after its own row's separator.
 pub(super) fn joined(rows: impl Iterator<Item = u32>, texts: &Vector, separators: &Vector) -> Result<Value> {
     if texts.ty.is_nested() {
-        let mut rows = rows.map(|row| row as usize).filter(|row| !texts.is_null(*row)).peekable();
-        let separator = rows.peek().and_then(|row| separators.value(*row).to_text(Type::Text)).unwrap_or_default();
-        return crate::nested::joined(rows.map(|row| texts.value(row)), &separator, texts.ty);
+        let parts = rows.map(|row| (separators.value(row as usize), texts.value(row as usize)));
+        return crate::nested::joined(parts, texts.ty);
     }
     let mut joined: Option<Vec<u8>> = None;
     for row in rows.map(|row| row as usize).filter(|row| !texts.is_null(*row)) {
