@@ -228,9 +228,9 @@ fn give_bare_selects_a_row(tokens: &mut Vec<TokenWithSpan>) {
                 || (*before != Token::Period && !is_within_a_select(&tokens[..word_at]))
         };
         is_word(token(word_at), "select")
-            && starts_query()
             && (matches!(next, Token::EOF | Token::SemiColon | Token::RParen)
                 || AFTER_FROM.split(' ').any(|word| is_word(next, word)))
+            && starts_query()
     };
     let mut bare = (0..tokens.len()).filter(is_bare).collect::<Vec<_>>().into_iter().peekable();
     if bare.peek().is_none() {
