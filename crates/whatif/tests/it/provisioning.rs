@@ -247,7 +247,7 @@ fn assert_way(larkspur: &mut Larkspur, statement: &str, level: &str, way: &str) 
     let explained = larkspur.client.execute(&format!("EXPLAIN {scenario}"))?.golden_rows().concat().join("\n");
     assert!(explained.contains(level) && explained.contains(way), "{explained}");
     let quick = larkspur.client.execute(&scenario)?;
-    larkspur.client.execute("RESET circuits")?;
+    larkspur.client.execute("RESET circuits; SET level_cache = off")?;
     let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
     assert!(explained.contains(level), "{explained}");
     assert!(quick.equals(&larkspur.client.execute(&scenario)?, true), "by circuits: {statement}");
