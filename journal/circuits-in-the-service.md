@@ -50,4 +50,4 @@ A circuit that does not fit is remembered with the room that it had, and tried a
 - On several nodes a residual that shuffles is scanned whole.
 - A stage with a circuit is weighed as the scan that it may turn out to be, so on a long level it waits in the scans' line.
 - A scenario that names one customer in its statements goes to all shards. The former evaluator asked one.
-- Nothing here has been timed in an optimised build.
+- The cost of wiring a request has not been timed apart. [The whole has](circuits.md#against-05-through-the-wire).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 102 scenarios of six businesses, at five million rows and on one core, 0.5 gained a median of 29 times over a rerun by DuckDB, and a tenth of them under 3.2.
+On 102 scenarios of five workloads, at five million rows and on one core, 0.5 gained a median of 29 times over a rerun by DuckDB, and a tenth of them under 3.2.
 The slow ones spent half their time finding the same groups, joins and orders again. Loops written by hand gave the same answers in 0.1 to 16 ms, so no quicker kernel could have helped.
 
 A circuit finds that structure once. This page is about the crate. Its place in the service has a page of its own.
@@ -53,6 +53,30 @@ The steps were made together, and the last column is what the profiles showed. N
 `work.rs` counts the rows that are computed again, since a circuit that gave up on every node would pass the first test.
 
 It did not find [the first wrong answer](bugs/circuit_misses_rows_of_an_existence_test.md), which a tester's random SQL did. The generator draws plans, and so lacks what only the binder makes.
+Nor did it find [the second](bugs/circuit_repeats_the_pairs_of_a_search.md), which the fuzzer of SQL did. No fault has been planted to try it.
+
+## Against 0.5, through the wire
+
+102 scenarios of five workloads at five million rows (seed 2710), each on one core of an otherwise idle machine. 4a2a38dc and cab2c435 ran in turn, three times each. The second also has the cheaper terms and the repairs of the split, so circuits alone were not measured.
+
+| Gain over DuckDB's rerun | 0.5 | cab2c435 |
+|---|--:|--:|
+| Median | 23.6, 27.1, 26.2 | 39.5, 40.2, 40.0 |
+| Median of first requests | 18.1, 17.1, 21.1 | 29.4, 27.3, 27.0 |
+| Slowest tenth | 4.8, 4.8, 4.6 | 5.6, 5.2, 5.1 |
+
+| ms | 0.5 | cab2c435 | The aim, at 15 million |
+|---|--:|--:|--:|
+| `one_farm_gets_time` | 29 to 32 | 5.8 to 6.1 | 10 |
+| `one_outlet_pays_more` | 43 to 60 | 18 to 19 | 10 |
+| `the_spring_cut` | 56 to 58 | 19 to 20 | 9 |
+| `a_wet_summer` | 91 to 104 | 58 to 60 | 13 |
+| `replace_a_chute` | 53 to 54 | **149 to 182** | |
+| `a_sector_changes_hub` | 55 to 59 | **80 to 116** | |
+| `touch_every_term` | 53 to 56 | **68 to 76** | |
+
+So the median gained by half, where 5 to 7 times had been estimated, and the slowest tenth hardly moved. Three more scenarios are slower in all runs: `a_stronger_chute`, `listed_shippers_go` and `bulkier_economy`.
+A small request takes 2.3 to 2.7 ms in both versions, and DuckDB's median rerun is well under a second at this size. So that floor bounds the median as much as the evaluator does.
 
 ## Where the time still goes
 

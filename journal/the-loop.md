@@ -47,3 +47,10 @@ So it times the evaluator over committed levels, and is no substitute for a figu
 
 `whatif-bench compare` gives two programs the same work. For the fuzzer's cases, comparing rows directly would report every answer that depends on the plan. So there PostgreSQL judges both, and a
 change is a request on which only the earlier program agrees with it. A cost counts only above a floor, 50 terms or 100 ms, since processor time is counted in ticks of 10 ms.
+
+Its first run held 0.6 to 4a2a38dc on 25 cases from seed 7100: 447 requests were compared, 12 were better and one worse. That one was seed 7118, which PostgreSQL fails too, and where both programs vary in which error they raise.
+
+## Build times since
+
+On 32 idle cores, with the dependencies built, the workspace takes about seven minutes in all of its three profiles side by side. From nothing, the optimised program took 504 s at 4a2a38dc and 377 s at cab2c435, once each.
+An edit of `circuit` reaches its property test in 40 to 60 s, beside other work. **The time from an edit of `provenance` to a test of the whole program has not been measured on a quiet machine.**
