@@ -76,7 +76,7 @@ Nor did it find [the second](bugs/circuit_repeats_the_pairs_of_a_search.md), whi
 | `touch_every_term` | 53 to 56 | **68 to 76** | |
 
 So the median gained by half, where 5 to 7 times had been estimated, and the slowest tenth hardly moved. Three more scenarios are slower in all runs: `a_stronger_chute`, `listed_shippers_go` and `bulkier_economy`.
-A small request takes 2.3 to 2.7 ms in both versions, and DuckDB's median rerun is well under a second at this size. So that floor bounds the median as much as the evaluator does.
+A small request takes 2.3 to 2.7 ms in both versions, and DuckDB's median rerun about 650. So at this size that floor alone would hold the median near 260.
 
 ## Where the time still goes
 

@@ -1,12 +1,13 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1162 are mended, and 51 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1162 are mended, and 52 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
+| [Of equal values from a recursion, a group shows a later round's](group_over_a_recursion_shows_a_later_rounds_value.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
