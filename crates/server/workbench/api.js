@@ -13,10 +13,26 @@ export function signIn(name, password) {
   sessionStorage.removeItem("refusal");
 }
 
-export function signOut() {
+/** The page lives on until its successor has loaded, and must keep nothing meanwhile. */
+let hasEnded = false;
+
+/** Loads the page again, at this link, with nothing but what is `kept`. */
+function startAgain(kept = {}, link = "") {
+  hasEnded = true;
   sessionStorage.clear();
+  Object.entries(kept).forEach(([key, value]) => value && sessionStorage.setItem(key, value));
+  history.replaceState(null, "", location.pathname + link);
   location.reload();
 }
+
+function keep(key, value) {
+  if (!hasEnded) sessionStorage.setItem(key, value);
+}
+
+export const signOut = () => startAgain();
+
+/** A link is for whoever the server next answers, who need not be the tab's last user. */
+export const holdLink = () => keep("link", location.hash);
 
 export const hasSignedIn = () => Boolean(authorization);
 
@@ -35,7 +51,7 @@ async function post(path, type, body, signal) {
   if (error?.code === "28P01" && headers.Authorization === authorization) {
     authorization = null;
     sessionStorage.removeItem("authorization");
-    sessionStorage.setItem("refusal", JSON.stringify(error));
+    keep("refusal", JSON.stringify(error));
   }
   if (error) throw error;
   await keepTabFor(user);
@@ -56,10 +72,10 @@ async function post(path, type, body, signal) {
 
 /** What a tab keeps is one user's. When another has signed in, it starts again without that, and this never returns. */
 async function keepTabFor(user) {
-  if ((sessionStorage.getItem("user") ?? user) === user) return sessionStorage.setItem("user", user);
-  sessionStorage.clear();
-  if (authorization) sessionStorage.setItem("authorization", authorization);
-  location.reload();
+  const link = sessionStorage.getItem("link") ?? "";
+  sessionStorage.removeItem("link");
+  if ((sessionStorage.getItem("user") ?? user) === user) return keep("user", user);
+  startAgain({ authorization }, link);
   await new Promise(() => {});
 }
 
@@ -205,6 +221,6 @@ export function useSettled(value, delayMs = 250) {
 /** State that outlasts a reload, and a visit to another page. */
 export function useKept(key, initial) {
   const [value, setValue] = useState(() => JSON.parse(sessionStorage.getItem(key)) ?? initial);
-  useLayoutEffect(() => sessionStorage.setItem(key, JSON.stringify(value)), [value]);
+  useLayoutEffect(() => keep(key, JSON.stringify(value)), [value]);
   return [value, setValue];
 }

@@ -1,5 +1,5 @@
 // The page: signing in, and moving between the captures, the data, the named scenarios and the cluster.
-import { LATE_OUTCOME, hasSignedIn, signIn, signOut, useKept, useSql, useTicks } from "./api.js";
+import { LATE_OUTCOME, hasSignedIn, holdLink, signIn, signOut, useKept, useSql, useTicks } from "./api.js";
 import { Bench, adopt, startFrom } from "./bench.js";
 import { readCatalog } from "./catalog.js";
 import { Cluster, Health, Stale } from "./cluster.js";
@@ -23,6 +23,7 @@ function followLink() {
     // It is cut short, and the page says so.
   }
   sessionStorage.setItem("place", JSON.stringify(place));
+  holdLink();
   history.replaceState(null, "", location.pathname);
 }
 

@@ -22,12 +22,24 @@ from playwright.sync_api import Page, expect
 FOLDER, WHATIF = Path(sys.argv.pop()), sys.argv.pop()
 HOST, PORT = "192.0.2.1", 8443
 ADDRESS = f"https://{HOST}:{PORT}/"
+LINK = f"{ADDRESS}#{quote(json.dumps({'capture': 'second', 'draft': {'steps': []}}))}"
 CREDENTIALS = FOLDER / "credentials"
 SETUP = """CREATE TABLE plans AS SELECT 10.00 AS fee;
 CREATE CAPTURE first AS SELECT 1 + sum(fee) AS total FROM plans ALLOW (UPDATE plans SET fee);
 CREATE CAPTURE second AS SELECT sum(fee) AS total FROM plans ALLOW (UPDATE plans SET fee);
 CREATE USER ada PASSWORD 'lovelace'; CREATE USER bob PASSWORD 'b';
 GRANT SELECT ON first TO ada, bob; GRANT SELECT ON second TO ada"""
+# The page's next answer is held back until the page is about to be left.
+HOLD_AN_ANSWER = """() => new Promise((isHeld) => {
+  const send = fetch;
+  const isLeft = new Promise((go) => addEventListener("beforeunload", () => go()));
+  window.fetch = async (...request) => {
+    const answer = await (await send(...request)).json();
+    isHeld();
+    await isLeft;
+    return { ok: true, json: async () => answer };
+  };
+})"""
 running = ExitStack()
 
 
@@ -110,7 +122,7 @@ class OffLoopback(TestCase):
         expect(page.locator("nav")).to_have_count(0)
 
     def test_a_link_outlasts_signing_in_and_has_no_password(self) -> None:
-        page = self.open(f"{ADDRESS}#{quote(json.dumps({'capture': 'second', 'draft': {'steps': []}}))}")
+        page = self.open(LINK)
         sign_in(page, "ada", "lovelace")
         expect(tile(page, "Baseline")).to_have_text("10.00")
         page.get_by_role("button", name="Change plans fee").click()
@@ -127,6 +139,27 @@ class OffLoopback(TestCase):
         sign_in(page, "bob", "b")
         expect(page.get_by_role("alert")).to_contain_text("There is no capture second")
         expect(page.locator(".tile")).to_have_count(0)
+
+    def test_an_answer_that_comes_after_signing_out_leaves_nothing_in_the_tab(self) -> None:
+        page = self.open()
+        sign_in(page, "ada", "lovelace")
+        expect(tile(page, "Baseline")).to_have_text("11.00")
+        page.evaluate(HOLD_AN_ANSWER)
+        page.get_by_role("button", name="Sign out").click()
+        expect(page.get_by_label("Password")).to_be_empty()
+        self.assertNotIn("ada", page.evaluate("JSON.stringify(sessionStorage)"))
+
+    def test_a_link_outlasts_a_change_of_user(self) -> None:
+        self.assertEqual(status_of("CREATE USER eve PASSWORD 'e'", "whatif:first"), 200)
+        page = self.open()
+        sign_in(page, "eve", "e")
+        expect(page.get_by_role("button", name="Sign out")).to_be_visible()
+        self.assertEqual(status_of("ALTER USER eve PASSWORD 'another'", "whatif:first"), 200)
+        expect(page.get_by_label("Password")).to_be_visible()
+        page.goto("about:blank")
+        page.goto(LINK)
+        sign_in(page, "ada", "lovelace")
+        expect(tile(page, "Baseline")).to_have_text("10.00")
 
 
 with running:
