@@ -1,17 +1,16 @@
 # A sort under a `LIMIT` of up to 100,000 cannot spill
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model), as a lead
 
-**How it showed.** On 256 MiB, the first 90,000 of 200,000 rows of 1 kB get `53200`. So do two such `LIMIT`s over rows of 200 bytes in a `UNION ALL`.
+**How it showed.** On 256 MiB, the first 90,000 of 200,000 rows of 1 kB got `53200`.
 
-**Cause.** Up to `TOP_ROWS_MAX` (`table_executor/src/sort.rs`) the rows are kept in a heap. The planner does not know how long texts are.
+**Cause.** Up to 100,000 rows were kept in a heap, however long they were. The planner does not know how long texts are.
 
-**Fix.** The sort that spills was tried, by a `LIMIT` of 100,001. It answered these two, but not two `LIMIT`s over 1 kB, nor one over 3 kB. It also sorts all rows, so a lower bound would slow large tables.
+**Fix.** The sort looks at each batch. It keeps a heap while so many rows of that length take at most 8 MiB. From the first batch of longer ones it sorts all the rest, with what the heap had, and that spills.
+A lower bound on the rows was weighed first, and would have slowed large tables of short rows.
 
-**Way round.** Sort and limit the keys alone, and join the long columns to those.
+**Test.** `governing::a_sort_under_a_limit_spills_once_its_rows_are_long`.
 
-**Test.** `bugs/open/refused/sort_under_a_large_limit_cannot_spill.py`.
-
-**Cost.** None.
+**Cost.** The first 10,000 rows of 1 kB now take a whole sort.

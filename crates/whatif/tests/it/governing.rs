@@ -253,6 +253,20 @@ fn windows_and_sorts_of_more_rows_than_fit_spill() {
     }
 }
 
+/// The long rows come last, so a heap has begun by then.
+#[test]
+fn a_sort_under_a_limit_spills_once_its_rows_are_long() {
+    let service = small_node();
+    let mut client = connect(&service, 0);
+    let rows =
+        "SELECT i, repeat(md5(i::text), CASE WHEN i > 20000 THEN 30 ELSE 0 END) AS s FROM generate_series(1, 220000) i";
+    let first = format!("SELECT * FROM ({rows}) r ORDER BY i % 2, i DESC, s LIMIT 100000");
+    let told = |first: &str| format!("SELECT concat_ws(' ', count(*), min(i), sum(length(s))) FROM ({first}) f");
+    assert_eq!(scalar(&mut client, &told(&first)), "100000 20002 96000000");
+    let both = format!("SELECT * FROM ({rows}) r ORDER BY i % 4, s LIMIT 55000");
+    assert_eq!(scalar(&mut client, &told(&both)), "55000 4 48000000");
+}
+
 /// Without a key it would compare 400 million pairs, and without the filter all those of a million calls.
 #[test]
 fn calls_are_rated_by_their_longest_prefix_without_comparing_all_pairs() {
