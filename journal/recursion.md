@@ -22,6 +22,23 @@ PostgreSQL runs until its disk is full. Here the statement gets `53400` after 10
 
 `WHY NOT` does not relax what ends the recursion. It would have to run each such set to the limit.
 
+## The order of its rows
+
+PostgreSQL gives them round by round, and people rely on that: `array_agg` over a walk up a tree is a path. At first they had no order here, which [gave wrong answers](bugs/group_over_a_recursion_shows_a_later_rounds_value.md).
+
+| Option | Why not, or why |
+|---|---|
+| The binder adds a counter to the seed and the step | `UNION` would compare it, and it cannot pass a step's `DISTINCT` or inner aggregate. |
+| The column that is the operator's *order* | Few recursions have one. |
+| **The executors number the rounds, in a column that is added only where the order shows** | A plan that only adds the rows up stays as it was. |
+
+A seed's own order, as of `VALUES`, is handed on in further columns, if the step goes row by row. `UNION` passes over them, and each round is sorted by them first, so that the first of equal rows goes on.
+The rows that one row gives by a join are tied, since PostgreSQL's order of those depends on its plan. So are those of a series in the step, whose order PostgreSQL does fix, and all of a round if the step ranks or groups.
+Relaxed SQL cannot spell out how we break such ties.
+
+A sort reads all its rows, so `LIMIT 3` over a counter without end would no longer have stopped. The table executor counts the rows that reach a sort by the round, and begins no round once the limit is met. That also stops a
+subquery's recursion, which had always been sorted.
+
 ## PostgreSQL's own tests
 
 Its `with.sql` of version 15 has 303 statements besides those of transactions. Each was sent to both, with temporary tables made lasting. This was before arrays and functions came, and before `SEARCH` and `CYCLE` were refused by name.

@@ -1,15 +1,16 @@
 # Of equal values from a recursion, a group shows a later round's
 
-State: open
+State: mended
 Class: wrong
 Found by: the fuzzer's seed 25095, with `--recursive`
 
 **How it showed.** A group's key was 3009.61960000 where PostgreSQL shows 3009.619600. The values are equal, and came from different rounds.
+Worse were its kin: over a countdown, `array_agg` gave the values in ascending order, and a subquery's `LIMIT` took the last rounds' rows.
 
-**Cause.** A recursion's rows count as having no order, so the spelling with the most places is shown. Every plan of PostgreSQL's gives them round by round.
+**Cause.** A recursion's rows counted as having no order. Every plan of PostgreSQL's gives them round by round.
 
-**Fix.** None has been tried. The recursion could hand on its round's number as the key of an inherited order (`build/inherit.rs`), though not as part of what `UNION` compares. Until then, group over a subquery that is sorted by the depth.
+**Fix.** They count as sorted, [by the round and then as the seed's rows](../recursion.md#the-order-of-its-rows).
 
-**Test.** `bugs/open/wrong/group_over_a_recursion_shows_a_later_rounds_value.py`.
+**Test.** `dialect/recursions.sql`, and the end of `golden/recursive_queries.slt`.
 
-**Cost.** None.
+**Cost.** A query that shows a recursion's rows without `ORDER BY` sorts them, so a cursor over one that never ends gets `53400`.

@@ -230,7 +230,8 @@ impl Plan {
                 keys.iter_mut().chain(aggregates.iter_mut().map(|(column, _)| column)).collect()
             }
             Plan::Recursion { recursion, .. } => {
-                recursion.columns.iter_mut().chain(recursion.rows.iter_mut().flatten()).collect()
+                let keys = recursion.keys.iter_mut().map(|key| &mut key.column);
+                recursion.columns.iter_mut().chain(recursion.rows.iter_mut().flatten()).chain(keys).collect()
             }
             Plan::Sort { keys, .. } => keys.iter_mut().map(|key| &mut key.column).collect(),
             Plan::Vary { vary, .. } => {

@@ -291,13 +291,19 @@ impl Tracer<'_> {
 
     /// The traced rows of the operator's input, each joined to the rows of its result that agree with it on `keys`.
     fn joined_back(&mut self, operator: &Plan, input: &Plan, keys: &[Column]) -> Vec<Plan> {
+        let joined = self.joiner(operator, keys);
+        self.traced(input, &keys.iter().copied().collect()).into_iter().map(joined).collect()
+    }
+
+    /// What gives rows the other columns that the operator defines, from the rows of its result that agree with them on `keys`.
+    pub(crate) fn joiner(&mut self, operator: &Plan, keys: &[Column]) -> impl Fn(Plan) -> Plan + use<> {
         let result = operator.renumbered(&mut self.fresh);
         let copies: HashMap<_, _> = operator.columns().into_iter().zip(result.columns()).collect();
         let on = same(keys, &keys.iter().map(|key| copies[key]).collect::<Vec<_>>());
-        let joined = |rows: Plan| {
+        let others = Vec::from_iter(operator.defines().into_iter().filter(|own| !keys.contains(own)));
+        move |rows: Plan| {
             let rows = rows.join(JoinKind::Inner, result.clone(), on.clone());
-            operator.defines().into_iter().fold(rows, |rows, own| rows.extend(own, copies[&own].into()))
-        };
-        self.traced(input, &keys.iter().copied().collect()).into_iter().map(joined).collect()
+            others.iter().fold(rows, |rows, own| rows.extend(*own, copies[own].into()))
+        }
     }
 }

@@ -42,15 +42,19 @@ impl Tracer<'_> {
         if seeds.is_empty() {
             return Ok(None);
         }
-        let outputs = [&recursion.columns, self.row].concat();
+        let outputs = [recursion.stepped(), self.row].concat();
         let mut like_outputs =
             || -> Vec<Column> { outputs.iter().map(|column| self.fresh.column(column.ty)).collect() };
         let (seed, wide) = (Plan::Union { inputs: seeds, columns: like_outputs() }, like_outputs());
         let mut tracer = Tracer { source: &previous, row: &wide, fresh: self.fresh.clone() };
         let carrying = tracer.traced(&step, &Columns::from_iter(step.columns())).remove(0);
         self.fresh = tracer.fresh;
-        let carrying = carrying.keep([&step.columns(), &wide[recursion.columns.len()..]].concat());
+        let carrying = carrying.keep([&step.columns(), &wide[recursion.stepped().len()..]].concat());
         let rounds = Plan::recursion(seed, carrying, &previous, true, &mut self.fresh)?;
-        Ok(Some(rounds.in_place_of(&Vec::from_iter(outputs.into_iter().enumerate()), &mut self.fresh)))
+        // The keys of its order are those of the rows that `UNION` has kept.
+        let written = recursion.written();
+        let taken = outputs.into_iter().enumerate().filter(|(_, it)| written.contains(it) || self.row.contains(it));
+        let traced = rounds.in_place_of(&Vec::from_iter(taken), &mut self.fresh);
+        Ok(Some(if recursion.keys.is_empty() { traced } else { self.joiner(plan, &written)(traced) }))
     }
 }

@@ -6,6 +6,7 @@
 //! It is already part of running the plan, because a join reads its right side before it chooses how to join, and before
 //! its left side is lowered (see [`crate::join`]).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use algebra::{Estimate, Fresh, Plan, Source};
@@ -26,6 +27,7 @@ use crate::compute::{Compute, Link};
 use crate::failure::ours;
 use crate::input::Read;
 use crate::join::Links;
+use crate::recursion::Quota;
 use crate::scan::{RowTest, RowTests, TableScan};
 use crate::step::{Operator, StepExec, partitions};
 use crate::window::is_over_parts;
@@ -103,11 +105,20 @@ pub(crate) struct Lowering<'a> {
     pub fresh: Fresh,
     /// For the joins' sides, which the operators will refer to until the plan has run.
     pub reservations: Vec<MemoryReservation>,
+    /// For the recursions that are yet to be lowered, by the columns that number their rounds.
+    pub quotas: BTreeMap<Column, Arc<Quota>>,
 }
 
 impl<'a> Lowering<'a> {
     pub fn new(plan: &Plan, inputs: &'a Inputs, options: &'a Options, context: Arc<TaskContext>) -> Lowering<'a> {
-        Lowering { inputs, options, context, fresh: Fresh::after([plan]), reservations: vec![] }
+        Lowering {
+            inputs,
+            options,
+            context,
+            fresh: Fresh::after([plan]),
+            reservations: vec![],
+            quotas: BTreeMap::new(),
+        }
     }
 
     /// An operator with exactly the plan's columns, whose rows need not fail the `tests`.

@@ -1,8 +1,11 @@
 //! Recursions. The inputs are read into memory, and the step is then lowered and run anew for each round.
 //!
 //! A round's rows are handed on before the next is begun, so a limit above ends a recursion that would not end by itself.
+//! A sort between the two reads on, so it tells the recursion when it has [enough](Quota).
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use algebra::{LAST_ROUND, Plan, Recursion, Rounds, Source};
 use arrow::array::{RecordBatch, UInt32Array};
@@ -25,14 +28,36 @@ use crate::{Batches, Input, Inputs, Options, batch, compact, schema};
 impl Lowering<'_> {
     pub(crate) async fn recursion(&mut self, inputs: &[Plan], recursion: &Recursion) -> Result<Rows> {
         let mut operators = vec![];
-        for (input, columns) in inputs.iter().zip(&recursion.rows) {
+        let seed = recursion.in_order(&inputs[0], &recursion.rows[0]);
+        for (input, columns) in [&*seed].into_iter().chain(&inputs[1..]).zip(&recursion.rows) {
             operators
                 .push(one_partition(self.lower(input, Demand::of(columns.iter().copied())).await?.finish(columns)));
         }
         let options = Options { statistics: Default::default(), ..self.options.clone() };
-        let (columns, step) = (recursion.columns.clone(), RecursionStep { recursion: recursion.clone(), options });
+        let quota = recursion.keys.first().and_then(|round| self.quotas.remove(&round.column));
+        let columns = recursion.columns.clone();
+        let step = RecursionStep { recursion: recursion.clone(), options, quota };
         let operator: Operator = StepExec::operator(Arc::new(step), operators, schema(columns.iter().map(|it| it.ty)));
         Ok(Rows::new(operator, columns))
+    }
+}
+
+/// Counts the rows that reach a sort by a recursion's rounds. Once it has those that a limit takes, no later round has any of them.
+#[derive(Debug)]
+pub(crate) struct Quota {
+    wanted: usize,
+    seen: AtomicUsize,
+}
+
+impl Quota {
+    pub fn of(wanted: usize) -> Arc<Quota> {
+        Arc::new(Quota { wanted, seen: AtomicUsize::new(0) })
+    }
+}
+
+impl Step for Quota {
+    fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
+        Ok(inputs.remove(0).inspect_ok(move |rows| _ = self.seen.fetch_add(rows.num_rows(), Relaxed)).boxed())
     }
 }
 
@@ -40,6 +65,7 @@ impl Lowering<'_> {
 struct RecursionStep {
     recursion: Recursion,
     options: Options,
+    quota: Option<Arc<Quota>>,
 }
 
 struct Run {
@@ -60,7 +86,7 @@ struct Run {
 impl Step for RecursionStep {
     fn start(self: Arc<Self>, unread: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
         let run = Run {
-            seen: Numbering::new(self.recursion.columns.iter().map(|column| column.ty)),
+            seen: Numbering::new(self.recursion.written().iter().map(|column| column.ty)),
             memory: MemoryConsumer::new("a recursion").register(context.memory_pool()),
             step: self,
             context,
@@ -85,14 +111,18 @@ impl Run {
             let seed = self.unread.remove(0);
             return self.keep(seed, 0).await;
         };
+        if self.step.quota.as_ref().is_some_and(|quota| quota.seen.load(Relaxed) >= quota.wanted) {
+            return Ok(vec![]);
+        }
         tokio::task::yield_now().await;
         self.read_inputs().await?;
         let last_bytes = last.iter().map(size_bytes).sum();
         self.rounds.begin(last.iter().map(RecordBatch::num_rows).sum(), last_bytes)?;
         self.inputs.insert(LAST_ROUND, Input::Batches(last));
-        let RecursionStep { recursion, options } = &*self.step;
-        let mut lowering = Lowering::new(&recursion.step, &self.inputs, options, self.context.clone());
-        let root = lowering.root(&recursion.step, Default::default()).await?;
+        let RecursionStep { recursion, options, .. } = &*self.step;
+        let step = recursion.in_order(&recursion.step, &recursion.step.columns());
+        let mut lowering = Lowering::new(&step, &self.inputs, options, self.context.clone());
+        let root = lowering.root(&step, Default::default()).await?;
         let _sides = lowering.reservations;
         self.keep(execute_stream(root, self.context.clone()).map_err(ours)?.map_err(ours).boxed(), last_bytes).await
     }
@@ -118,9 +148,8 @@ impl Run {
         let (mut kept, recursion) = (vec![], &self.step.recursion);
         while let Some(mut next) = rows.try_next().await? {
             if recursion.is_distinct {
-                let frame = Frame::new(&next, &recursion.columns);
-                let keys: Vec<_> =
-                    Recursion::identity(&recursion.columns).iter().map(|key| frame.evaluate(key)).try_collect()?;
+                let frame = Frame::new(&next, recursion.stepped());
+                let keys: Vec<_> = recursion.identity().iter().map(|key| frame.evaluate(key)).try_collect()?;
                 next = take_record_batch(&next, &UInt32Array::from(self.seen.first_seen(&keys, frame.rows)))
                     .map_err(ours)?;
             }
@@ -129,7 +158,13 @@ impl Run {
             self.memory.try_resize(self.input_bytes + bytes + self.seen.size_bytes()).map_err(ours)?;
             kept.extend((next.num_rows() > 0).then_some(next));
         }
-        self.last = Some(kept.clone());
-        Ok(kept)
+        let outputs = schema(recursion.columns.iter().map(|column| column.ty));
+        let numbered = |rows: &RecordBatch| {
+            let numbers = recursion.numbers(self.rounds.begun(), rows.num_rows()).map(|it| it.to_arrow());
+            batch(&outputs, rows.columns().iter().cloned().chain(numbers).collect(), rows.num_rows())
+        };
+        let given = kept.iter().map(numbered).collect();
+        self.last = Some(kept);
+        given
     }
 }

@@ -23,6 +23,11 @@ impl Rounds {
         Rounds { rounds: 0, rows_read: 0, input_rows: input_rows as u64, seed_rows: None }
     }
 
+    /// How many have begun, which is 0 for the seed's rows.
+    pub fn begun(&self) -> u64 {
+        self.rounds
+    }
+
     /// Counts a round that is about to read so many rows of the last.
     pub fn begin(&mut self, rows: usize, bytes: usize) -> Result<()> {
         governor::checkpoint();

@@ -14,6 +14,7 @@
 //! itself, in the [order](Recursion::order) of its months, and a round is all tenants' next month.
 
 mod bounds;
+mod order;
 mod partition;
 
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ use exact::{Column, Columns, Expr, Function, Result};
 use serde::{Deserialize, Serialize};
 
 pub use self::bounds::Rounds;
-use crate::{Fresh, JoinKind, Plan, Source, prune};
+use crate::{Fresh, JoinKind, Plan, SortKey, Source, prune};
 
 /// What the step reads of the round before.
 pub const LAST_ROUND: Source = Source::Round(0);
@@ -32,7 +33,7 @@ pub struct Recursion {
     pub columns: Vec<Column>,
     /// For each input, the columns that make up its rows. The first input is the seed, and the step reads the `n`th other as `Round(n)`.
     pub rows: Vec<Vec<Column>>,
-    /// Its columns match the operator's by position.
+    /// Its columns match the operator's [stepped](Recursion::stepped) ones by position.
     pub step: Plan,
     /// Whether a row that has come before is left out, as by `UNION`.
     pub is_distinct: bool,
@@ -40,6 +41,9 @@ pub struct Recursion {
     pub partition: Vec<usize>,
     /// The place of one in which it has that value and a constant more.
     pub order: Option<usize>,
+    /// The order in which PostgreSQL gives the rows, [if that shows](Recursion::give_order). The first key is the number of the round, which is
+    /// the last column. The others are the seed's.
+    pub keys: Vec<SortKey>,
 }
 
 fn reads(plan: &Plan, wanted: &Source) -> bool {
@@ -68,7 +72,7 @@ impl Plan {
         let rows = inputs.iter().map(Plan::columns).collect();
         Ok(Plan::Recursion {
             inputs,
-            recursion: Box::new(Recursion { columns, rows, step, is_distinct, partition, order }),
+            recursion: Box::new(Recursion { columns, rows, step, is_distinct, partition, order, keys: vec![] }),
         })
     }
 
@@ -174,13 +178,13 @@ impl Recursion {
         moved
     }
 
-    /// The values by which rows with these columns are the same to `UNION`.
-    pub fn identity(columns: &[Column]) -> Vec<Expr> {
+    /// The values by which rows are the same to `UNION`.
+    pub fn identity(&self) -> Vec<Expr> {
         let canonical = |column: &Column| match column.ty.has_synonyms() {
             true => Expr::Call { function: Function::Canonical, args: vec![(*column).into()], ty: column.ty },
             false => Expr::from(*column),
         };
-        columns.iter().map(canonical).collect()
+        self.written().iter().map(canonical).collect()
     }
 }
 

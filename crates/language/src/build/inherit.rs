@@ -9,7 +9,7 @@
 //! Our plans are bags, whose rows arrive from many shards. So where the order shows, it is spelled out: the columns
 //! that decide it are carried up to that place, and the rows are sorted there.
 
-use algebra::{JoinKind, Plan, SortKey, Source, Window};
+use algebra::{JoinKind, Plan, Recursion, SortKey, Source, Window};
 use exact::{Column, Expr, Function, Type, WindowCall, WindowFunction};
 
 use super::PlanBuilder;
@@ -56,11 +56,11 @@ fn source_of_order(plan: &Plan) -> &Plan {
     ordering_input(plan).map_or(plan, source_of_order)
 }
 
-/// Whether the plan's rows come in the order of an `ORDER BY`.
+/// Whether the plan's rows come in the order of an `ORDER BY`, or of a recursion's rounds.
 pub fn is_sorted(plan: &Plan) -> bool {
     match source_of_order(plan) {
         Plan::Union { inputs, .. } => inputs.iter().any(is_sorted),
-        source => matches!(source, Plan::Sort { .. }),
+        source => matches!(source, Plan::Sort { .. } | Plan::Recursion { .. }),
     }
 }
 
@@ -130,6 +130,7 @@ fn expose_order(plan: &mut Plan, is_limited: bool, twins: Twins, builder: &mut P
             vec![SortKey::ascending(row_number)]
         }
         Plan::Union { inputs, columns } => order_of_union(inputs, columns, builder),
+        Plan::Recursion { inputs, recursion } => order_of_recursion(&mut inputs[0], recursion, builder),
         Plan::Window { window, .. } if !window.sort_keys().is_empty() => window.sort_keys(),
         Plan::Series { input, column, series } => {
             let mut keys = order_of_repeated(input, is_limited, twins, builder);
@@ -199,4 +200,22 @@ fn order_of_union(branches: &mut [Plan], columns: &mut Vec<Column>, builder: &mu
     keys.extend(columns.iter().filter(|it| !builder.lacking.contains_key(it)).copied().map(SortKey::ascending));
     columns.extend(added);
     keys
+}
+
+/// By the round, and then as the rows of the seed that they stem from.
+fn order_of_recursion(seed: &mut Plan, recursion: &mut Recursion, builder: &mut PlanBuilder) -> Vec<SortKey> {
+    if recursion.keys.is_empty() {
+        let is_handed_on = (is_sorted(seed) || is_listed(seed)) && recursion.goes_row_by_row();
+        let of_seed = if is_handed_on { inherited_order(seed, Twins::Together, builder) } else { vec![] };
+        // The step may change the column that a key is.
+        let copy = |key: &SortKey| SortKey { column: builder.compute(seed, key.column.into()), ..*key };
+        let copies = Vec::from_iter(of_seed.iter().map(copy));
+        recursion.give_order(&copies, &mut builder.fresh);
+        for (key, carried) in of_seed.iter().zip(&recursion.keys[1..]) {
+            if builder.tie_breakers.contains(&key.column) {
+                builder.tie_breakers.insert(carried.column);
+            }
+        }
+    }
+    recursion.keys.clone()
 }

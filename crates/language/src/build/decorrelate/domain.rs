@@ -167,7 +167,7 @@ impl Decorrelator<'_> {
                 Plan::Scan { source, columns } if *source == previous => {
                     let keys = Vec::from_iter(domain.outer.iter().map(|outer| self.builder.column(outer.ty)));
                     let own = Vec::from_iter(columns.iter().map(|(_, column)| *column));
-                    columns.extend((recursion.columns.len()..).zip(keys.iter().copied()));
+                    columns.extend((recursion.stepped().len()..).zip(keys.iter().copied()));
                     Ok(node.filter(domain.matches(&keys)?).keep(own))
                 }
                 _ => Ok(node),
@@ -179,8 +179,11 @@ impl Decorrelator<'_> {
         let (seed, step) = (with_keys(recursion.seed(inputs))?, with_keys(step)?);
         let mut rounds = self.builder.recursion(seed, step, &previous, recursion.is_distinct)?;
         let columns = rounds.columns();
-        rounds.rename(&columns.iter().copied().zip(recursion.columns.iter().copied()).collect());
-        Ok((rounds, columns[recursion.columns.len()..].to_vec()))
+        rounds.rename(&columns.iter().copied().zip(recursion.stepped().iter().copied()).collect());
+        if let (Plan::Recursion { recursion: own, .. }, [round, others @ ..]) = (&mut rounds, &recursion.keys[..]) {
+            own.number_rounds(round.column, others.to_vec());
+        }
+        Ok((rounds, columns[recursion.stepped().len()..].to_vec()))
     }
 
     /// An aggregate without keys has a row even for a value that has none.
