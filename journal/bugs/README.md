@@ -1,13 +1,12 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1162 are mended, and 52 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1165 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [Of equal values from a recursion, a group shows a later round's](group_over_a_recursion_shows_a_later_rounds_value.md) | wrong |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
@@ -37,7 +36,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1162 are mended
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A recursive query's step fails where PostgreSQL never runs it](recursion_fails_though_nothing_reads_it.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
-| [A sort under a `LIMIT` of up to 100,000 cannot spill](sort_under_a_large_limit_cannot_spill.md) | refused |
 | [A statement that only a later subquery's capture needs fails on today's rows](statement_for_a_subquerys_capture_fails_on_todays_rows.md) | refused |
 | [A statement's question does not know a column by its captured name](statements_question_does_not_know_a_columns_former_name.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
@@ -195,6 +193,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1162 are mended
 | [`ALLOW (SCENARIO name)` froze a default of `now()`](allow_scenario_freezes_a_parameters_default.md) |  |
 | [An analyst's `SEEK` over a question went by whole numbers](analysts_seek_over_a_question_goes_by_whole_numbers.md) |  |
 | [An unrelated capture's version reached a statement's question](another_captures_version_reaches_a_question.md) |  |
+| [A link opens another capture if the tab had another user](answer_after_signing_out_costs_the_next_user_her_link.md) |  |
 | [`answer('…')` in `what_if()` read today's rows beside its twin in `FROM`](answer_call_in_what_if_reads_todays_table.md) |  |
 | [`answer(CAST(… AS text))` in `what_if()` reads today's rows beside its twin in `FROM`](answer_call_with_a_cast_in_what_if_reads_todays_table.md) |  |
 | [A question in `FROM` brought the session's scenario, though it read no capture](answer_takes_the_sessions_scenario_without_a_capture.md) | Under `SET scenario`, a question's names are looked up once more. |
@@ -309,6 +308,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1162 are mended
 | [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | In that case the catalog waits for one more voter with a good log. A voter that has missed the replacement of two others learns anew. A log that last ran under an earlier version has no electorate, and is not held back. |
 | [Under grouping sets, a function was taken for its namesake or its operator](function_is_taken_for_its_namesake_among_keys.md) | That refusal. `SELECT mod(k, 2) … GROUP BY ROLLUP (k % 2)` now gets `42803`, as in PostgreSQL. |
 | [Some texts were read otherwise than in PostgreSQL, without an error](grammar_is_not_postgresqls.md) | What 0.2 stored with a text such as `10k` has to be respelled: see `stored_text_of_0_2_is_refused`. |
+| [Of equal values from a recursion, a group shows a later round's](group_over_a_recursion_shows_a_later_rounds_value.md) | A query that shows a recursion's rows without `ORDER BY` sorts them, so a cursor over one that never ends gets `53400`. |
 | [A row of totals kept a key's value where it should have had NULL](grouping_sets_keep_a_key_that_is_rolled_up.md) |  |
 | [CASE and OR did not keep a row from a subquery, which then failed on it](guard_does_not_protect_a_subquery.md) | A gate reads the outer rows a second time. Only a guarded subquery that can fail has one, and it is left out if it would have over 400 operators. |
 | [CASE and WHERE did not keep a row from what a subquery in FROM computes](guard_does_not_reach_into_from.md) | Such a subquery is planned once for each guarded use. Recipes are no longer followed once a statement has copied 5,000 parts. The plan that a capture with `WHY NOT` stores is larger. See also `recipes_make_a_plan_too_large`. |
@@ -1177,6 +1177,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1162 are mended
 | [A slow upload over HTTP keeps the room of its long statements](slow_upload_does_not_give_way_to_a_long_statement.md) |  |
 | [Six small faults of the workbench](small_faults_of_the_workbench.md) |  |
 | [Four rare requests on `pg_catalog` were refused by the fixes of others](small_new_refusals.md) | A misspelt name in those schemas is NULL too. [Two other new refusals](harmless_changes_are_taken_for_conflicts.md) stay. |
+| [A sort under a `LIMIT` of up to 100,000 cannot spill](sort_under_a_large_limit_cannot_spill.md) | The first 10,000 rows of 1 kB now take a whole sort. |
 | [A join under `ORDER BY` and `LIMIT` failed on an unread column in a row that PostgreSQL does not reach](sorted_join_under_a_limit_fails_on_an_unread_column.md) | Where PostgreSQL does sort such a join, the unread column raises no error, as in version 0.2.2. |
 | [pandas' categories, UUIDs, and a pattern beside a lake table were refused](sound_parquet_files_and_patterns_are_refused.md) |  |
 | [sources() ran out of memory numbering the twins of a table that has none](sources_sorts_a_table_without_twins.md) | That aggregate. A table that has twins is still sorted. |
