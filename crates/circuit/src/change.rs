@@ -1,6 +1,6 @@
 //! How a node's rows differ from its baseline's.
 
-use std::cell::OnceCell;
+use std::sync::OnceLock;
 
 use arrow::buffer::BooleanBuffer;
 use exact::{Column, Columns, Vector, lanes};
@@ -31,7 +31,7 @@ struct Patch {
     column: Column,
     /// Some rows that ascend, and their values. None if there is only the whole.
     some: Option<(Vec<u32>, Vector)>,
-    whole: OnceCell<Vector>,
+    whole: OnceLock<Vector>,
 }
 
 impl Change {
@@ -48,6 +48,12 @@ impl Change {
 
     pub fn count(&self) -> usize {
         self.rows.len() + self.gone.len() + self.tail.rows
+    }
+
+    /// With the whole columns that its readers may have it make.
+    pub fn size_bytes(&self) -> usize {
+        let numbers = size_of_val(&self.rows[..]) + size_of_val(&self.gone[..]);
+        numbers + self.tail.size_bytes() + self.base.project(&self.altered).size_bytes()
     }
 
     fn patches<'a>(&'a self, columns: &'a Columns) -> impl Iterator<Item = &'a Patch> {
@@ -104,7 +110,7 @@ impl Change {
                 None => {
                     let mut places = lanes::set_places(&differ);
                     places.sort_by_key(|place| rows[*place as usize]);
-                    (Some((lanes::take(rows, &places, 0).to_vec(), values.take(&places))), OnceCell::new())
+                    (Some((lanes::take(rows, &places, 0).to_vec(), values.take(&places))), OnceLock::new())
                 }
             };
             self.patches.push(Patch { column, some, whole });

@@ -26,6 +26,8 @@
 //! A pass also keeps each source row's partner in a join (`link`). The term executor does all the computing, so a pass is a small
 //! plan over frames, in which kept numbers stand for the keys that a scenario has not altered.
 //!
+//! When the terms themselves change, a circuit stays as it is and keeps a backlog (`follow`).
+//!
 //! # Errors
 //!
 //! A circuit exists only if its baseline raises no error, and every row that may differ is computed anew. So no error of a scenario is
@@ -34,6 +36,7 @@
 mod altered;
 mod change;
 mod first;
+mod follow;
 mod groups;
 mod link;
 mod marks;
@@ -53,9 +56,9 @@ use algebra::{Edits, Fresh, Plan};
 use exact::{Result, Value};
 use term_executor::{Batch, Inputs, Limits};
 
+pub use self::follow::{Backlog, Drift, Need};
 use self::node::Node;
 pub use self::report::{Report, Work};
-use self::scene::Scene;
 
 /// Immutable, so any number of scenarios may use it at once.
 pub struct Circuit {
@@ -77,9 +80,7 @@ impl Circuit {
     /// The rows of [`Edits::fill`]. The stored terms among the `leaves` must be those that it was built from, in the same order.
     /// Rows in memory may be any.
     pub fn answer(&self, edits: &Edits, leaves: &Inputs, limits: Limits) -> Result<(Batch, Report)> {
-        let mut scene = Scene::new(&self.nodes, (&self.baseline, edits), leaves, self.fresh.clone(), limits);
-        (0..self.nodes.len()).try_for_each(|id| scene.patch(id))?;
-        scene.finish(&self.result)
+        self.answer_with(&Backlog::default(), edits, leaves, limits)
     }
 
     /// About how much memory it holds.

@@ -1,5 +1,7 @@
 //! A node's rows, and how a scenario's differ from them.
 
+use std::sync::Arc;
+
 use algebra::{Fresh, Plan, Source};
 use exact::{Column, Columns, Type};
 use term_executor::factored::{RowSet, StoredColumn, Table, numbers};
@@ -43,7 +45,7 @@ pub struct Part {
 }
 
 pub enum Kind {
-    /// Stored terms, which no scenario changes.
+    /// Stored terms, which only a [backlog](crate::Backlog) changes.
     Terms,
     Plain,
     Rows(Rows),
@@ -56,7 +58,7 @@ pub enum Kind {
 /// A node's rows under a scenario.
 pub enum Now {
     Same,
-    Changed(Box<Change>),
+    Changed(Arc<Change>),
     /// So much differs that the numbers are of no use. This ordinary plan, over the earlier nodes, gives the rows.
     Replaced(Plan),
 }

@@ -4,10 +4,11 @@ use std::time::Instant;
 
 use algebra::{Edits, Fresh, Plan, Source, Thresholds, prune};
 use exact::{Code, Column, Columns, Error, Expr, Result, Type, Vector, lanes};
-use term_executor::factored::{Frame, RowSet, Runner, Table};
+use term_executor::factored::{Frame, Runner, Table};
 use term_executor::{Batch, Computed, Inputs, Limits, Outcome, Part};
 
 use crate::change::{Change, difference};
+use crate::marks::Marks;
 use crate::node::{Kind, Node, NodeId, Now, node_of, source_of};
 use crate::report::{Report, Work};
 use crate::tables::{frame_of, joined};
@@ -114,6 +115,20 @@ impl<'a> Scene<'a> {
         Ok(())
     }
 
+    /// The same where that is known.
+    pub fn assume(&mut self, now: Now) {
+        self.now.push(now);
+    }
+
+    pub fn now(&self, id: NodeId) -> &Now {
+        &self.now[id]
+    }
+
+    /// So far.
+    pub fn work(&self) -> &[Work] {
+        &self.work
+    }
+
     /// Whether it has been replaced, or has many rows and most of them are new.
     fn has_lost_its_numbers(&self, id: NodeId) -> bool {
         let rows = self.nodes[id].rows().max(self.thresholds().shrink(COMPARED_ROWS_MAX));
@@ -189,8 +204,8 @@ impl<'a> Scene<'a> {
         let frames = (0..self.nodes[id].parts.len()).map(|part| self.frame(id, part, view, columns));
         let mut frames = frames.collect::<Result<Vec<_>>>()?;
         if let Some(Change { gone, tail, .. }) = self.change(id).filter(|_| view == View::After) {
-            if !gone.is_empty() {
-                frames[0] = frames[0].only(frames[0].live().without(&RowSet::of_rows(gone.iter().copied())));
+            for (part, gone) in Marks::of_rows(&self.nodes[id], gone).parts() {
+                frames[part] = frames[part].only(frames[part].live().without(gone));
             }
             frames.extend((tail.rows > 0).then(|| self.tail(id, columns).into()));
         }

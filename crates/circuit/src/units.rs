@@ -121,7 +121,7 @@ impl Units {
             if pass.has_tail(scene) {
                 found.extend(keys_of(pass, self.key, Picked::Tail, Way::BY_VALUE, scene)?);
             }
-            runs.extend(link.as_ref().filter(|_| from.table.is_none()).map(|link| (pass.from, link, marks)));
+            runs.extend(link.as_ref().filter(|_| from.table.is_none()).map(|link| (pass, link, marks)));
         }
         let found = distinct(found, self.key);
         units.extend(look_up(&self.index, &found, &[self.key]).into_iter().filter(|unit| *unit != ABSENT));
@@ -131,17 +131,20 @@ impl Units {
         let plan = algebra::prune(scene.whole(&self.restricted, View::After)?);
         let (bits, mut given) = (bits_of(&units, self.keys.rows), Inputs::new());
         let columns = |source: &Source| scanned(&plan, source);
-        for (id, link, marks) in runs {
-            let from = &scene.nodes[id];
+        for (pass, link, marks) in runs {
+            let (id, from) = (pass.from, &scene.nodes[pass.from]);
             let rows = Marks::from_iter((0..from.parts.len()).map(|part| link.leading_to(part, &bits)));
-            let (rows, columns) = (rows.and(&Marks::all(from)).or(&marks), columns(&source_of(id)));
+            let (rows, columns) =
+                (rows.and(&Marks::all(from)).or(&marks).without(&pass.gone(scene)), columns(&source_of(id)));
             if rows.count() as f64 > from.rows() as f64 * TOUCHED_SHARE_MAX {
                 return Ok(None);
             }
             let frame = |(part, rows)| {
                 Ok(scene.runner.narrowed(scene.frame(id, part, View::After, &columns.iter().copied().collect())?, rows))
             };
-            given.insert(source_of(id), computed(rows.parts().map(frame).collect::<Result<_>>()?, &columns));
+            let mut frames = rows.parts().map(frame).collect::<Result<Vec<_>>>()?;
+            frames.extend(pass.has_tail(scene).then(|| scene.tail(id, &columns.iter().copied().collect()).into()));
+            given.insert(source_of(id), computed(frames, &columns));
             scene.recomputed += rows.count();
         }
         let touched = columns(&TOUCHED);

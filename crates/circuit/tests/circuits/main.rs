@@ -1,5 +1,6 @@
 //! Circuits against the plans that they stand for, on random open plans, tables and scenarios.
 
+mod follow;
 mod plans;
 mod work;
 
@@ -63,12 +64,13 @@ proptest! {
 }
 
 /// `SEEDS=10..20` runs those.
-#[test]
-fn chosen_seeds() {
+fn chosen() -> impl Iterator<Item = u64> {
     let seeds = std::env::var("SEEDS").unwrap_or("0..300".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        println!("seed {seed}");
-        check(seed);
-    }
+    (first.parse().unwrap()..end.parse().unwrap()).inspect(|seed| println!("seed {seed}"))
+}
+
+#[test]
+fn chosen_seeds() {
+    chosen().for_each(check);
 }

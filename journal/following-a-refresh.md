@@ -1,0 +1,38 @@
+# A circuit follows a refresh
+
+## The problem
+
+Circuits were kept by manifest, so each refresh built all of them anew. That takes 30 to 600 ms a level at five million rows, and scenarios scan meanwhile.
+In the operator's hour five captures refresh every 15 s, so a busy holder never had one.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Apply the change, and *advance* every node to a new baseline, with shared pages and small tails | This was the plan. It needs a rule for each kind of node, and for links, numberings and sorted leaves, all of which were being rewritten. Not built. |
+| Two circuits: the old one without the touched customers, and a small new one | To leave customers out is itself a standing change. And a stage that runs once has no key to part by. |
+| **Leave the circuit alone, and give each leaf a standing change** | Chosen. A refresh is then the same rules as a scenario, and no node knows of it. The price is that every scenario pays for all changes since the build. |
+
+Three things keep that price down.
+
+- The run without a scenario is kept. A node that the scenario does not reach takes its change from there.
+- Terms that a merge has only moved are paired off by value, and are no change.
+- The circuit is built again, while it still serves, once its scenarios have paid for a build. That is the rule for renting skis, so the whole is within about twice the best choice.
+  Work is counted in rows and not timed, since a build at the lowest priority has no useful time. A circuit that is hundreds of builds old is also rebuilt at a refresh, which is what a daily refresh gets.
+
+A masked term is found in its leaf by its values, through a filter of lists. So a leaf may be copied and sorted without keeping where its rows came from.
+
+## Purges
+
+A followed circuit still holds the rows that were deleted. So it follows only a version with which it shares a segment, and a purge makes all segments anew.
+A former version's circuit stays for 5 s only if its name now stands for an incremental refresh.
+
+## What it cannot do
+
+A layer that was there at the build may be merged away. The circuit holds on to such segments up to 4 MiB each. After a larger one goes, or a third of the terms, it is built anew, and scenarios scan meanwhile.
+A cached level goes with its version, as before.
+
+## How it is checked
+
+`tests/circuits/follow.rs` draws a plan, builds its circuit, masks, merges and adds terms, and holds five scenarios' rows and errors to a circuit that is built afresh.
+Through the wire, one test stalls every build but the first and refreshes eleven times.
