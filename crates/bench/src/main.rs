@@ -114,7 +114,7 @@ struct FuzzFlags {
     /// Draw captures that allow ALL, and statements that fit only several lines together.
     #[arg(long)]
     generous: bool,
-    /// Ask the evaluator that circuits replace.
+    /// Have every scenario scan its terms, as one does whose circuit is missing.
     #[arg(long)]
     without_circuits: bool,
     /// Ask every scenario also as a sweep of like ones, and share it out by COMPARE SHAPLEY.

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use algebra::{Plan, Source};
-use dataflow::{Batches, Executor, Input, Inputs};
-use exact::{Code, Error, Result, Type, Value};
+use dataflow::{Batches, Executor, Held, Input, Inputs};
+use exact::{Code, Column, Error, Result, Type, Value, Vector};
 use language::{
     Binder, CreateCapture, Declaration, Declared, Definition, Edit, Field, Name, Parameter, Relations, Scenario,
 };
-use provenance::{Admission, Polynomials, Variables};
+use provenance::{Admission, Polynomials, Rows, Variables};
 use serde::{Deserialize, Serialize};
 use statement::{Call, Scope};
 use tables::{Body, Entry, Found, Kind, Origin};
@@ -71,6 +71,14 @@ impl<T> Artefact<T> {
 pub(crate) fn terms_among(sources: impl IntoIterator<Item = Source>, input: impl Fn(u32) -> Input) -> Inputs {
     let input = |source| if let Source::Terms(id) = source { Some((source, input(id))) } else { None };
     sources.into_iter().filter_map(input).collect()
+}
+
+/// A plan's rows, which have these columns, as [`provenance`] takes them.
+pub(crate) fn rows_of(held: &Held, columns: &[Column]) -> Rows {
+    let column = |(place, column): (usize, &Column)| {
+        Vector::concat(&Vec::from_iter(held.batches().iter().map(|batch| batch.columns[place].clone())), column.ty)
+    };
+    Rows { count: held.rows() as usize, columns: columns.iter().enumerate().map(column).collect() }
 }
 
 /// What a capture keeps for `WHY NOT`. It has at least one of the two.

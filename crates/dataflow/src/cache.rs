@@ -25,10 +25,14 @@ pub struct Key {
     digest: [u8; 32],
 }
 
+pub(crate) fn digest_of(recipe: &impl Serialize) -> [u8; 32] {
+    blake3::hash(&tables::encode(recipe)).into()
+}
+
 impl Key {
     /// For what is computed from this manifest. The `recipe` must tell all else that the value depends on.
     pub fn new(manifest: Segment, recipe: &impl Serialize) -> Key {
-        Key { manifest, digest: blake3::hash(&tables::encode(recipe)).into() }
+        Key { manifest, digest: digest_of(recipe) }
     }
 
     pub fn digest(&self) -> [u8; 32] {
@@ -137,7 +141,15 @@ impl Cache {
 
     /// The same for all manifests.
     pub fn all<T: Send + Sync + 'static>(&self) -> Vec<Arc<T>> {
-        self.state.lock().entries.values().filter_map(|entry| entry.value.clone().downcast().ok()).collect()
+        self.all_keyed().into_iter().map(|(_, value)| value).collect()
+    }
+
+    pub(crate) fn all_keyed<T: Send + Sync + 'static>(&self) -> Vec<(Key, Arc<T>)> {
+        let state = self.state.lock();
+        let entries = state.entries.iter().filter(|((ty, ..), _)| *ty == TypeId::of::<T>());
+        entries
+            .map(|((_, manifest, digest), entry)| (Key { manifest: *manifest, digest: *digest }, entry.value()))
+            .collect()
     }
 
     /// Keeps a value that holds so many bytes, in place of any other.

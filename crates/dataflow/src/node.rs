@@ -1,12 +1,11 @@
 //! One node's means of running plans.
 
-use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use algebra::Thresholds;
-use cluster::{Cluster, Segment, Shard};
+use cluster::{Cluster, Shard};
 use exact::Result;
 use futures::stream::BoxStream;
 use lake::Lakes;
@@ -45,8 +44,6 @@ pub struct Dataflow {
     pub fills_cache: bool,
     /// Whether its plans are known to read few terms, however large their tables are.
     pub is_light: bool,
-    /// Whether scenarios are answered by circuits, so that those are prepared for them.
-    pub uses_circuits: bool,
     /// Whether something larger starts again if this is crowded out.
     pub is_part_of_attempt: bool,
 }
@@ -101,12 +98,6 @@ impl Node {
             inboxes: Arc::default(),
             crowded_out: Default::default(),
         })
-    }
-
-    /// Has the caches let go of all but these manifests' values.
-    pub(crate) fn keep_only(&self, current: HashSet<Segment>) {
-        self.circuits.keep_only(current.clone());
-        self.cache.keep_only(current);
     }
 
     /// Ends when a cache has been given a value whose manifest is not known to be current.

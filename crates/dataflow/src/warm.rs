@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use crate::node::Dataflow;
 use crate::open_terms::Reason;
 use crate::pools::Priority;
+use crate::wired::LINGERS_FOR;
 
 const PASS_GAP: Duration = Duration::from_millis(200);
 /// For what failed, and what has fallen idle.
@@ -69,14 +70,16 @@ pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry), warmed: fn(&Data
     // Apart from the passes, which may wait long for a segment.
     let sweeps = async {
         loop {
-            node.keep_only(cluster.known_manifests().into_iter().map(|(_, manifest)| manifest).collect());
+            let names = cluster.known_manifests();
+            node.cache.keep_only(names.iter().map(|(_, manifest)| *manifest).collect());
             swept.notify_one();
+            let some_linger = dataflow.sweep_circuits(&names).await;
             tokio::time::sleep(PASS_GAP).await;
             tokio::select! {
                 () = cluster.changed() => {}
                 // Its coordinator may know of a newer version than this node does.
                 () = node.doubted() => drop(tokio::time::timeout(PASS_GAP, cluster.names(|_| false)).await),
-                () = tokio::time::sleep(PASS_EVERY) => {}
+                () = tokio::time::sleep(if some_linger { LINGERS_FOR } else { PASS_EVERY }) => {}
             }
         }
     };
@@ -92,7 +95,7 @@ pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry), warmed: fn(&Data
     tokio::select! {
         () = sweeps => {}
         () = passes => {}
-        () = cluster.closed() => node.keep_only(HashSet::new()),
+        () = cluster.closed() => [&node.circuits, &node.cache].iter().for_each(|cache| cache.keep_only(HashSet::new())),
     }
 }
 

@@ -13,8 +13,7 @@
 //! admitted (`admit`) and becomes a [`Valuation`], which turns the residual into an ordinary plan over the terms.
 //!
 //! A residual is a query like any other, so it can be cut again with fewer classes left live. That gives the coarser
-//! **levels** (`levels`), each computed from a finer one's terms. A scenario reads one level, and of that only the part
-//! that it changes (`evaluate`).
+//! **levels** (`levels`), each computed from a finer one's terms. A scenario reads one level (`evaluate`).
 //!
 //! | When | Modules |
 //! |---|---|
@@ -46,6 +45,7 @@ mod registry;
 mod repeatable;
 mod resolution;
 mod rounds;
+mod rows;
 mod show;
 mod sink;
 mod specialise;
@@ -61,7 +61,7 @@ use algebra::build;
 pub use axis::{Joint, Keeper, Points};
 pub use classes::{Classes, Line};
 pub use clustering::Clustering;
-pub use evaluate::{Evaluation, Form, Keeping, Purpose, Rows, Runner};
+pub use evaluate::{Evaluation, Form};
 pub use footprint::Footprint;
 pub use gates::gated;
 pub use levels::{Draft, Polynomials, Size, Subject, Want};
@@ -69,6 +69,7 @@ pub use lineage::{lineage, test_for_twins};
 pub use passing::across;
 pub use refresh::{Changed, Coefficients, Editor, Premise, Refresh, folded, with_few_groups, with_totals};
 pub use registry::Registry;
+pub use rows::Rows;
 pub use sink::{CostContext, TermQuery, TermSink};
 pub use specialise::Specialised;
 pub use valuation::Valuation;

@@ -99,7 +99,6 @@ impl Engine {
             is_awaited: false,
             fills_cache: false,
             is_light: false,
-            uses_circuits: true,
             is_part_of_attempt: false,
         };
         let loads =

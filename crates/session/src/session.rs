@@ -692,7 +692,6 @@ impl Session {
             is_awaited: false,
             fills_cache: false,
             is_light: false,
-            uses_circuits: settings.circuits(),
             is_part_of_attempt: false,
         }
     }

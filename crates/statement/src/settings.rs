@@ -59,7 +59,7 @@ const KNOWN: &[(&str, &str, Accepts)] = &[
     // analysts share disks, so that a large capture fails early. No gain was measured. See
     // journal/bugs/temporary_table_fills_the_disk.md.
     ("capture_budget", "0", Accepts::Bytes),
-    // Off, scenarios go to the evaluator that circuits replace, which is there only to be measured against. See journal/circuits-in-the-service.md.
+    // Off, scenarios scan their terms, as they do wherever a circuit is missing.
     ("circuits", "on", Accepts::Switch),
     ("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
     ("client_min_messages", "notice", Accepts::OneOf(MESSAGE_LEVELS)),

@@ -84,6 +84,13 @@ pub struct Origin {
 }
 
 impl Origin {
+    /// What [`Origin::refreshed`] says of a refresh that has kept the plans and most terms.
+    pub const INCREMENTALLY: &str = "incrementally";
+
+    pub fn is_incremental(&self) -> bool {
+        self.refreshed.as_deref() == Some(Origin::INCREMENTALLY)
+    }
+
     /// How far its instant is from now, in either direction: one that a wrong clock has put in the future is not young.
     pub fn age(&self) -> Duration {
         let made_at = Duration::from_micros(self.captured_at.digits().expect("it is a timestamp") as u64);

@@ -53,7 +53,7 @@ pub struct Shapes {
     pub recursive: bool,
     /// Whether expressions call functions that are written in SQL.
     pub functions: bool,
-    /// Whether scenarios go to the evaluator that circuits replace. A seed draws the same case either way.
+    /// Whether scenarios scan their terms. A seed draws the same case either way.
     pub without_circuits: bool,
 }
 

@@ -18,7 +18,7 @@ use crate::{Agreement, Connection, Failure, Outcome, Service};
 /// Cases are small, so a node that takes this long is stuck.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// What `EXPLAIN WHAT IF` says of the ways to an answer. They are counted, to show that each is tested.
-pub const WAYS: [&str; 26] = [
+pub const WAYS: [&str; 14] = [
     "Read directly",
     "only the keys that are asked for",
     "Factorised",
@@ -26,22 +26,10 @@ pub const WAYS: [&str; 26] = [
     "once, by 1 circuit",
     "within the last plan",
     "Not wired",
-    "Patched",
-    "Compared a side",
-    "Summed the changed terms",
-    "Recomputed the changed groups",
-    "Looked for lost extremes",
-    "lost an extreme",
-    "Found the changed partitions",
-    "rows of a ranking",
-    "Computed once",
-    "cannot be kept",
     "rerun",
     "term executor",
     "table executor",
     "A cached level",
-    "kept baseline in slices",
-    "Did without",
     "Bracketed",
     "the day of",
     "the hour of",

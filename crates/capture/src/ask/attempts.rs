@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use std::time::Instant;
 
 use algebra::Plan;
-use dataflow::{Dataflow, Executor, Flow, Inputs};
+use dataflow::{Executor, Flow, Inputs};
 use exact::{Code, Error, Result};
 use fallback::Fallback;
 use futures::future::{join, try_join, try_join_all};
@@ -22,7 +22,6 @@ use statement::{Call, LevelCache};
 use super::compose::{CapturePlan, compose};
 use super::database::Database;
 use super::question::Asked;
-use super::runner::{Done, Runner};
 use super::validate::validate;
 use super::{narrow, rerun};
 use crate::cost_context;
@@ -33,8 +32,8 @@ const TABLE_ROWS_FEW: u64 = 1_000_000;
 
 /// How one capture was answered.
 pub(super) enum Method {
-    /// From its terms, with what was done ahead of the last plan.
-    Terms { evaluation: Box<Evaluation>, done: Vec<Done>, circuits: Option<Box<Circuits>>, standing: Standing },
+    /// From its terms.
+    Terms { evaluation: Box<Evaluation>, circuits: Option<Box<Circuits>>, standing: Standing },
     /// From its tables. With the reason why the scenario is not declared, or None for `sources()` and for gates.
     Rerun(Option<Error>),
 }
@@ -43,7 +42,6 @@ pub(super) enum Method {
 struct Evaluated {
     evaluation: Evaluation,
     inputs: Inputs,
-    done: Vec<Done>,
     circuits: Option<Box<Circuits>>,
 }
 
@@ -104,7 +102,7 @@ pub(super) async fn answer_keeping(
     };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
     let mut wanted = vec![];
-    // To confirm the evaluator's error is no fallback. To answer in its stead is.
+    // To confirm a circuit's error is no fallback. To answer in its stead is.
     let mut unconfirmed = None;
     loop {
         let attempt = select.attempt(&verdicts, &mut wanted);
@@ -291,39 +289,26 @@ impl BoundSelect<'_> {
     async fn attempt(&self, verdicts: &[Verdict<'_>], wanted: &mut Vec<Wanted>) -> Result<(Result<Answered>, bool)> {
         if let Some((mut evaluation, inputs)) = self.narrow(verdicts)? {
             let plan = evaluation.plan.take();
-            let method = Method::Terms {
-                evaluation: Box::new(evaluation),
-                done: vec![],
-                circuits: None,
-                standing: Standing::NARROW,
-            };
-            return Ok((self.answer(plan, inputs, vec![method], false, true).await, true));
+            let method = Method::Terms { evaluation: Box::new(evaluation), circuits: None, standing: Standing::NARROW };
+            return Ok((self.answer(plan, inputs, vec![method], true).await, true));
         }
         let (mut methods, mut parts, mut is_plain) = (vec![], vec![], true);
-        let (mut is_light, mut all_levels) = (self.tables.is_empty(), vec![]);
+        let mut all_levels = vec![];
         for (asked, verdict) in self.asked.iter().zip(verdicts) {
             let (plan, inputs) = if let Verdict::Rerun(reason) = verdict {
-                is_light = false;
                 methods.push(Method::Rerun(reason.clone()));
                 rerun::plan(self.call, asked, self.care == Care::Gated).boxed().await?
             } else {
                 let valuation = verdict.valuation().expect("it is no rerun");
                 let levels =
                     levels::for_scenario(self.call, asked.found, asked.capture, valuation, self.may_lose_levels).await;
-                let Evaluated { mut evaluation, inputs, done, circuits } =
-                    match self.evaluate(asked, &levels, valuation, wanted).await {
-                        Err(error) if self.care == Care::None => return Ok((Err(error), false)),
-                        evaluated => evaluated?,
-                    };
+                let Evaluated { mut evaluation, inputs, circuits } = match self.evaluate(&levels, valuation).await {
+                    Err(error) if self.care == Care::None => return Ok((Err(error), false)),
+                    evaluated => evaluated?,
+                };
                 let plan = evaluation.plan.take();
-                is_light &= evaluation.is_light;
                 is_plain &= evaluation.form == Form::Plain;
-                methods.push(Method::Terms {
-                    evaluation: Box::new(evaluation),
-                    done,
-                    circuits,
-                    standing: levels.standing(),
-                });
+                methods.push(Method::Terms { evaluation: Box::new(evaluation), circuits, standing: levels.standing() });
                 all_levels.push(levels);
                 let needs_gates = self.care == Care::Gated && asked.capture.query().has_failing_subquery();
                 (if needs_gates { provenance::gated(plan)? } else { plan }, inputs)
@@ -331,13 +316,10 @@ impl BoundSelect<'_> {
             parts.push(CapturePlan { source: &asked.source, plan, inputs });
         }
         let (plan, inputs) = compose(self.plan, self.tables, parts)?;
-        let answered = self.answer(plan, inputs, methods, is_light, is_plain).await;
+        let answered = self.answer(plan, inputs, methods, is_plain).await;
         let wants = answered.iter().flat_map(|it| &it.methods).filter_map(|method| match method {
             Method::Terms { evaluation, circuits, .. } => Some(
-                circuits
-                    .as_ref()
-                    .and_then(|it| it.want(evaluation.terms, cost_context(self.call)))
-                    .unwrap_or(evaluation.want),
+                circuits.as_ref().and_then(|it| it.want(evaluation.terms, cost_context(self.call))).unwrap_or_default(),
             ),
             Method::Rerun(_) => None,
         });
@@ -353,60 +335,31 @@ impl BoundSelect<'_> {
         Ok(Fallback::AllKeys.unless_needed(planned)?.flatten())
     }
 
-    async fn answer(
-        &self,
-        plan: Plan,
-        inputs: Inputs,
-        methods: Vec<Method>,
-        is_light: bool,
-        is_plain: bool,
-    ) -> Result<Answered> {
+    async fn answer(&self, plan: Plan, inputs: Inputs, methods: Vec<Method>, is_plain: bool) -> Result<Answered> {
         let (kept, began) = (self.keeps_plan.then(|| (plan.clone(), inputs.clone())), Instant::now());
-        let flow = self.run(Dataflow { is_light, ..self.call.dataflow.clone() }, plan, inputs, is_plain).await?;
+        let flow = self.run(plan, inputs, is_plain).await?;
         Ok(Answered { flow, methods, plan: kept, began })
     }
 
-    async fn evaluate(
-        &self,
-        asked: &Asked<'_>,
-        levels: &Levels<'_>,
-        valuation: &Valuation<'_>,
-        wanted: &mut Vec<Wanted>,
-    ) -> Result<Evaluated> {
-        if self.care == Care::None && self.call.dataflow.uses_circuits {
-            return self.ask_circuits(levels, valuation).await;
-        }
-        let tables = |id| levels.input(id);
-        let mut runner = Runner::new(&self.call.dataflow, asked.found, &tables);
-        runner.executor = if self.call.settings.fast_paths() { Executor::Terms } else { Executor::Tables };
-        runner.select = Some((self.plan, &asked.source));
-        runner.is_patient = self.call.settings.level_cache() == LevelCache::Wait;
-        runner.done = self.keeps_plan.then(Vec::new);
-        let evaluation = match self.care {
-            Care::None => {
-                levels.polynomials().evaluate(valuation, cost_context(self.call), &mut runner).boxed().await?
-            }
-            _ => levels.polynomials().plain(valuation)?,
-        };
-        wanted.append(&mut runner.wanted);
-        let inputs = runner.inputs(&evaluation.plan);
-        Ok(Evaluated { evaluation, inputs, done: runner.done.unwrap_or_default(), circuits: None })
-    }
-
-    async fn ask_circuits(&self, levels: &Levels<'_>, valuation: &Valuation<'_>) -> Result<Evaluated> {
-        let (wired, mut circuits) = (levels.polynomials().wired(valuation), None);
-        if self.call.settings.fast_paths() && !self.is_long {
+    async fn evaluate(&self, levels: &Levels<'_>, valuation: &Valuation<'_>) -> Result<Evaluated> {
+        let (polynomials, settings, mut circuits) = (levels.polynomials(), &self.call.settings, None);
+        if self.care == Care::None && settings.circuits() && settings.fast_paths() && !self.is_long {
+            let wired = polynomials.wired(valuation);
             let (own, left) = levels.ask_circuits(self.call, wired.level, valuation).boxed().await?;
             circuits = Some(Box::new(own));
             if let Some((plan, inputs)) = left {
-                return Ok(Evaluated { evaluation: Evaluation { plan, ..wired }, inputs, done: vec![], circuits });
+                return Ok(Evaluated { evaluation: Evaluation { plan, ..wired }, inputs, circuits });
             }
         }
-        let evaluation = levels.polynomials().unwired(valuation, cost_context(self.call))?;
-        Ok(Evaluated { inputs: levels.inputs(evaluation.plan.sources()), evaluation, done: vec![], circuits })
+        let evaluation = match self.care {
+            Care::None => polynomials.unwired(valuation, cost_context(self.call))?,
+            _ => polynomials.plain(valuation)?,
+        };
+        Ok(Evaluated { inputs: levels.inputs(evaluation.plan.sources()), evaluation, circuits })
     }
 
-    async fn run(&self, dataflow: Dataflow, plan: Plan, inputs: Inputs, is_plain: bool) -> Result<Flow> {
+    async fn run(&self, plan: Plan, inputs: Inputs, is_plain: bool) -> Result<Flow> {
+        let dataflow = &self.call.dataflow;
         let of_tables = inputs.iter().filter(|(source, _)| matches!(source, algebra::Source::Named(_)));
         let is_for_terms =
             !self.asked.is_empty() && of_tables.map(|(_, input)| input.rows()).sum::<u64>() <= TABLE_ROWS_FEW;

@@ -36,7 +36,7 @@ pub(super) async fn lines(
     let (mut steps_took, mut terms_read, mut nodes) = (Duration::ZERO, terms_in(&flow.report), flow.report.nodes);
     for (asked, method) in asked.iter().zip(methods) {
         lines.extend(method_lines(asked, &method));
-        let Method::Terms { done, circuits, .. } = method else { continue };
+        let Method::Terms { circuits, .. } = method else { continue };
         for (number, stage) in circuits.and_then(|it| it.stages.ok()).into_iter().flatten().enumerate() {
             steps += 1;
             let (tally, title) = (stage.tally(), format!("Step {steps}"));
@@ -60,21 +60,6 @@ pub(super) async fn lines(
             plans.extend((tally.answered > 0).then(|| format!("  In circuits: {}", tally.report.trace)));
             plans.extend((tally.trace != Default::default()).then(|| format!("  Scanned: {}", tally.trace)));
             plans.extend(stage.plan.to_string().lines().map(|line| format!("  {line}")));
-        }
-        for step in done {
-            steps += 1;
-            steps_took += step.took;
-            let mut line = format!("  Step {steps}. {}: {}", step.what, counted(step.rows as usize, "row"));
-            if let Some((plan, inputs, report)) = step.run {
-                let terms = terms_in(&report).map(|terms| format!(", {} read", counted(terms, "term")));
-                line += &format!("{} on {}", terms.unwrap_or_default(), counted(report.nodes, "node"));
-                terms_read = terms_read.zip(terms_in(&report)).map(|(before, own)| before + own);
-                nodes = nodes.max(report.nodes);
-                plans.push(format!("Step {steps}"));
-                let own = trace_lines(&report).chain(call.dataflow.explain(plan, &inputs, algebra::Goal::Merge)?);
-                plans.extend(own.map(|line| format!("  {line}")));
-            }
-            lines.push(line + &timed(step.took));
         }
     }
     lines.push(format!("{rows} rows, from {}{}", counted(nodes, "node"), timed(whole_took.unwrap_or_default())));
@@ -102,7 +87,6 @@ fn method_lines(asked: &Asked<'_>, method: &Method) -> Vec<String> {
                 Form::Plain => "Read directly",
                 Form::Bracketed => "Bracketed: read directly, unless a rounding or an overflow is in doubt",
                 Form::Factorised => "Factorised: summed up into a coarser level's terms first",
-                Form::Patched => "Patched: only what changes is computed",
                 Form::Wired { is_bracketed: false } => "Wired: only what differs from the baseline is recomputed",
                 Form::Wired { is_bracketed: true } => {
                     "Bracketed and wired: only what differs is recomputed, unless a rounding or an overflow is in doubt"
@@ -127,6 +111,8 @@ fn stage_text(number: usize, stage: &StageRun, tally: &Tally) -> String {
     ];
     let ways = Vec::from_iter(ways.into_iter().flatten());
     let how = if ways.is_empty() { "too small for a circuit".into() } else { format!("by {}", ways.join(" and ")) };
+    let behind = (tally.behind > 0).then(|| format!(", {} behind", counted(tally.behind as usize, "term")));
+    let how = how + &behind.unwrap_or_default();
     format!("Open stage {number}, {}, {how}", if stage.is_for_each_shard { "for each shard" } else { "once" })
 }
 

@@ -7,7 +7,6 @@
 //! | Choose for each capture a plan over its terms, or else a `rerun` | `attempts` |
 //! | Check that the statements keep the tables' constraints | `constraints` |
 //! | Send a question about a few customers straight to their shards | `narrow` |
-//! | Run what the evaluator asks for on the way to that plan | `runner` |
 //! | Put those plans in the place of the captures' names | `compose`, `push_down` |
 //!
 //! The whole is then one plan, which goes to the dataflow.
@@ -27,7 +26,6 @@ pub mod polynomial;
 mod push_down;
 mod question;
 mod rerun;
-mod runner;
 mod validate;
 
 use std::collections::BTreeSet;
@@ -54,7 +52,6 @@ pub(crate) use self::question::Asked;
 use self::question::Asker;
 pub use self::question::read_beside_captures;
 pub(crate) use self::rerun::with_parameters;
-pub(crate) use self::runner::{prepare, prepare_later, rows_of};
 use crate::stored::Capture;
 
 /// The rows of a `SELECT` over captures, answers and tables, or with `explain` how they came about. An *answer*

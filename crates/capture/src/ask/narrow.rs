@@ -1,6 +1,6 @@
 //! A `SELECT` that names the few customers whose rows it wants, as a quote does.
 //!
-//! Its filter leads to their shards, and there to their terms. No sample, baseline or cached level could make that quicker, and
+//! Its filter leads to their shards, and there to their terms. No circuit or cached level could make that quicker, and
 //! to fetch one would involve other nodes. So it is answered from the capture's manifest alone, in one round.
 
 use algebra::{Distribution, Plan, Selection, Source, Thresholds};

@@ -49,9 +49,6 @@ pub use schedule::{check_names_mean_the_same, is_stale, note_failure, schedule};
 pub(crate) use sink::output;
 pub(crate) use why_not::switches;
 
-/// How a capture was refreshed that has kept its plans.
-pub(crate) const INCREMENTALLY: &str = "incrementally";
-
 /// Makes the capture, or with `EXPLAIN` gives its estimated sizes. `written` is the statement as the user gave it;
 /// in `create`, views are replaced by their definitions.
 pub async fn create(
@@ -216,7 +213,7 @@ async fn build(bound: Bound, write: &cluster::Write) -> Result<(Publication, Int
     origin.refreshed = followed.as_ref().map(|followed| {
         // Not everyone who sees the capture may know how many rows its tables have.
         let (how, counts) = match followed {
-            Ok(Followed { summary, .. }) => (INCREMENTALLY.into(), format!(": {summary}")),
+            Ok(Followed { summary, .. }) => (tables::Origin::INCREMENTALLY.into(), format!(": {summary}")),
             Err(reason) => (format!("afresh: {reason}"), String::new()),
         };
         call.notice(format!("refreshing {how}{counts}"));
@@ -340,9 +337,7 @@ async fn make(call: &Call, all: Vec<Bound>) -> Result<()> {
 
 /// For captures that have just been committed.
 fn announce(call: &Call, names: &[String]) {
-    names
-        .iter()
-        .for_each(|name| crate::ask::prepare_later(call.dataflow.detached(), crate::cost_context(call), name.clone()));
+    names.iter().for_each(|name| crate::levels::build_later(call.dataflow.detached(), name.clone()));
     names.iter().for_each(|name| crate::levels::make_ahead(call, name));
     call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use algebra::{ColumnStatistics, Distribution, Fresh, Goal, Plan, Source, Sources, Statistics};
 use cluster::Segment;
 use dataflow::{Dataflow, Executor, Held, Input, Inputs, Key, statistics};
-use exact::{Column, Result, Vector};
+use exact::{Result, Vector};
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use provenance::Rows;
@@ -15,6 +15,7 @@ use super::Subject;
 use super::family::Family;
 use crate::ask;
 use crate::levels::Levels;
+use crate::stored::rows_of;
 
 /// A plan's rows as the cache has them, under their capture's manifest. None if they are too many.
 struct Folded(Option<Rows>);
@@ -122,13 +123,6 @@ pub(super) async fn gather(
         held.push(batch)?;
     }
     Ok(held)
-}
-
-pub(super) fn rows_of(held: &Held, columns: &[Column]) -> Rows {
-    let column = |(place, column): (usize, &Column)| {
-        Vector::concat(&Vec::from_iter(held.batches().iter().map(|batch| batch.columns[place].clone())), column.ty)
-    };
-    Rows { count: held.rows() as usize, columns: columns.iter().enumerate().map(column).collect() }
 }
 
 fn counted(rows: u64, width: usize) -> Statistics {

@@ -15,9 +15,10 @@ use provenance::{Joint, Points, Rows, Want};
 use term_executor::Batch;
 
 use super::Subject;
-use super::keeper::{Keeper, gather, rows_of};
+use super::keeper::{Keeper, gather};
 use super::points::{Answers, Point};
 use crate::levels::{self, Wanted};
+use crate::stored::rows_of;
 
 /// Fewer points are as quick one by one.
 pub(super) const POINTS_MIN: usize = 8;

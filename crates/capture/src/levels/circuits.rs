@@ -5,7 +5,7 @@
 //! | after a capture's or a refresh's commit | the node that committed | everywhere |
 //! | when a node makes a capture warm, as after a restart | that node, at the lowest priority | its own |
 //! | with a level that is made on demand | the node that makes it | everywhere |
-//! | once a scenario has had to do without one | its coordinator | everywhere |
+//! | once a scenario has had to do without one, or has found it worn | its coordinator | everywhere |
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -16,9 +16,9 @@ use exact::{Result, Value};
 use futures::FutureExt;
 use provenance::{CostContext, Polynomials, Valuation, Want};
 use statement::{Call, LevelCache};
-use tables::Found;
+use tables::{Found, from_cluster};
 
-use super::{Attempt, Chore, Levels, Wanted};
+use super::{Attempt, Chore, Levels, Wanted, in_background};
 use crate::stored::{Capture, terms_among};
 
 /// A capture with no more terms in all is not decoded to see whether it needs circuits.
@@ -126,7 +126,7 @@ impl Circuits {
         if stages.iter().any(StageRun::was_answered_by_circuit) {
             metrics::counter!("whatif_wired_scenarios_total").increment(1);
         }
-        let has_missed = matches!(self.stages, Err(Unwired::NotBuilt)) || stages.iter().any(StageRun::has_missed);
+        let has_missed = matches!(self.stages, Err(Unwired::NotBuilt)) || stages.iter().any(StageRun::wants_building);
         let building = self.building.take().filter(|_| has_missed)?;
         let (node, key) = (building.dataflow.node.clone(), building.wiring.key);
         node.cache.remove::<Awaited>(&key);
@@ -136,7 +136,7 @@ impl Circuits {
 }
 
 /// Builds those of the cached level if there is one, or else of all that scenarios may read, the smallest first.
-pub(crate) async fn build_circuits(
+async fn build_circuits(
     dataflow: &Dataflow,
     found: &Found,
     polynomials: &Polynomials,
@@ -151,6 +151,32 @@ pub(crate) async fn build_circuits(
         }
     }
     Ok(())
+}
+
+/// Begins on all circuits of a capture that has just been committed, so that its first scenarios need not do without.
+pub(crate) fn build_later(dataflow: Dataflow, name: String) {
+    tokio::spawn(in_background(async move {
+        let Some(snapshot) = dataflow.cluster.lookup(&name).await.map_err(from_cluster)? else { return Ok(()) };
+        let (node, key, found) =
+            (dataflow.node.clone(), Key::new(snapshot.id(), &"all circuits"), Found::new(snapshot)?);
+        let work = move || async move {
+            let Some(Capture { polynomials, .. }) = Capture::of(&found.entry)? else { return Ok(()) };
+            prepare(&dataflow, &found, &polynomials.content, &|id| polynomials.input(&found, id)).await
+        };
+        Chore::new(&node, key, work).begin();
+        Ok(())
+    }));
+}
+
+/// Builds them everywhere, with the priority of the scans that they are to spare.
+pub(super) async fn prepare(
+    dataflow: &Dataflow,
+    found: &Found,
+    polynomials: &Polynomials,
+    tables: &(dyn Fn(u32) -> Input + Sync),
+) -> Result<()> {
+    let awaited = Dataflow { is_awaited: true, ..dataflow.clone() };
+    build_circuits(&awaited, found, polynomials, tables, Extent::Everywhere).await
 }
 
 /// Begins on this node's own circuits of a capture whose terms it has just opened.

@@ -13,8 +13,8 @@ use futures::future::OptionFuture;
 use provenance::{CostContext, Footprint, TermQuery, TermSink, Want};
 use tables::{Found, Upkeep, from_cluster};
 
+use super::circuits::prepare;
 use super::{CachedLevel, Chore, Levels, Listed, NotWorthMaking, count, forget_sharded, smallest_covering};
-use crate::ask::prepare;
 use crate::build::output;
 use crate::stored::{Capture, terms_among};
 
@@ -143,7 +143,7 @@ impl Order {
         }
         if effort == Effort::Make {
             // Without its circuits, it could be slower than the level that it replaces.
-            prepare(dataflow, found, &polynomials, &|id| sink.input(id), *context).await?;
+            prepare(dataflow, found, &polynomials, &|id| sink.input(id)).await?;
         }
         let listed = Listed {
             capture: found.entry.table.name.clone(),

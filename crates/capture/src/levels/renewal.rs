@@ -45,9 +45,8 @@ impl Renewal {
         let Renewal { dataflow, live, context, want, .. } = self;
         let Some(snapshot) = dataflow.cluster.lookup(&self.name).await.map_err(from_cluster)? else { return Ok(()) };
         let (manifest, found) = (snapshot.id(), Found::new(snapshot)?);
-        let has_same_plans = found.entry.origin().is_some_and(|origin| {
-            origin.refreshed.as_deref() == Some(crate::build::INCREMENTALLY) && origin.over_tables == self.definition
-        });
+        let has_same_plans =
+            found.entry.origin().is_some_and(|origin| origin.is_incremental() && origin.over_tables == self.definition);
         if manifest != self.manifest && found.entry.id == self.id && has_same_plans {
             let key = key_of(manifest, &live, context);
             let order = Order { dataflow, found, manifest, key, live, context, want, gives_way: false };

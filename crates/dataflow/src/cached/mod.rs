@@ -30,7 +30,7 @@ use tables::{Format, Relation};
 use term_executor::{Answer, Encoder, Layout, Part, Summary, Terms};
 
 pub(crate) use self::merged::Merge;
-pub(crate) use self::owned::{Errand, OwnedRequest, obtain};
+pub(crate) use self::owned::OwnedRequest;
 pub(crate) use self::sharded::{FillRequest, Spread};
 use crate::cache::{Cache, Key};
 use crate::input::{Input, Inputs};

@@ -4,23 +4,24 @@
 //! have a circuit here, and the rest. So a node that takes over some shards of another keeps what it has for its own.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
 use algebra::{Edits, Plan, without_aliases};
-use circuit::{Circuit, Report};
+use circuit::Report;
 use cluster::Shard;
 use exact::{Cause, Code, Result};
 use fallback::Fallback;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use term_executor::{Answer, Limits, Trace};
 
 use super::Unwired;
+use super::kept::{Kept, StageKey, Standing, forebears, kin, room_bytes, standing};
+use super::ready::Ready;
 use crate::budget::Held;
-use crate::cache::{Cache, Key};
+use crate::cache::Key;
 use crate::cached::Piece;
 use crate::input::{Input, batch_of};
 use crate::pools::Permit;
@@ -28,16 +29,14 @@ use crate::step::{Started, Step};
 
 /// A node's shards get a further circuit, and so a further core, for each so many terms.
 const RUN_TERMS_MIN: u64 = 250_000;
-/// A new circuit displaces only those that have been idle for so long. Otherwise too many would each be built in turn.
-const GIVES_WAY_AFTER: Duration = Duration::from_secs(30);
 /// However far the thresholds shrink, a scenario has this much memory in a circuit.
 const ANSWER_BYTES_MIN: usize = 256 << 10;
 
 /// What travels beside an open stage.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Wire {
-    /// Stands for the stage and its stored inputs. Absent if it is too small for a circuit.
-    pub(super) key: Option<Key>,
+    /// Absent if it is too small for a circuit.
+    pub(super) key: Option<StageKey>,
     pub edits: Arc<Edits>,
     aim: Aim,
     /// Of this node's runs, and of those that others have told it of.
@@ -62,25 +61,13 @@ pub struct Tally {
     pub missing: u32,
     /// Scanned, since it cannot be built, or the scenario did not fit in it.
     pub refused: u32,
+    /// How many terms refreshes have changed since the circuits were built.
+    pub behind: u64,
+    /// Whether one asks to be built again.
+    pub is_worn: bool,
     pub report: Report,
     /// Of the scans.
     pub trace: Trace,
-}
-
-/// What has come of building a circuit.
-struct Built {
-    stage: Key,
-    /// They ascend.
-    shards: Vec<Shard>,
-    outcome: Result<Arc<Circuit>, Unwired>,
-    /// What it was allowed.
-    room_bytes: usize,
-}
-
-pub(super) enum Standing {
-    Built(Arc<Circuit>),
-    Missing,
-    Refused(Unwired),
 }
 
 impl Tally {
@@ -93,28 +80,15 @@ impl Tally {
         self.answered += other.answered;
         self.missing += other.missing;
         self.refused += other.refused;
+        self.behind += other.behind;
+        self.is_worn |= other.is_worn;
         self.report.add(other.report);
         self.trace.add(other.trace);
     }
 }
 
-/// What a new circuit may take.
-fn room_bytes(circuits: &Cache) -> usize {
-    circuits.spare_bytes(GIVES_WAY_AFTER).min(circuits.quota_bytes() / 2)
-}
-
-impl Built {
-    fn standing(&self, circuits: &Cache) -> Standing {
-        match &self.outcome {
-            Ok(circuit) => Standing::Built(circuit.clone()),
-            Err(Unwired::TooLarge) if room_bytes(circuits) / 2 > self.room_bytes => Standing::Missing,
-            Err(reason) => Standing::Refused(*reason),
-        }
-    }
-}
-
 impl Wire {
-    pub(super) fn new(key: Option<Key>, edits: Arc<Edits>, aim: Aim) -> Wire {
+    pub(super) fn new(key: Option<StageKey>, edits: Arc<Edits>, aim: Aim) -> Wire {
         Wire { key, edits, aim, tally: Mutex::default() }
     }
 
@@ -128,7 +102,7 @@ impl Wire {
     }
 
     /// That of the circuit for these shards, and the cached terms that it is for. A piece that is made again may have its rows in another order.
-    fn key_for(&self, stage: Key, step: &Step, shards: &[Shard]) -> Result<(Key, term_executor::Inputs)> {
+    fn key_for(&self, stage: StageKey, step: &Step, shards: &[Shard]) -> Result<(Key, term_executor::Inputs)> {
         let (mut digests, mut leaves) = (vec![], term_executor::Inputs::new());
         for (source, input) in step.inputs.iter() {
             if let Input::Cached(table) = input {
@@ -137,12 +111,26 @@ impl Wire {
                 leaves.insert(source.clone(), Piece::parts(&pieces));
             }
         }
-        Ok((stage.part(&(shards, digests)), leaves))
+        Ok((stage.key.part(&(shards, digests)), leaves))
     }
 
-    pub(super) fn standing(&self, step: &Step, shards: &[Shard]) -> Result<Standing> {
-        let Some(stage) = self.key else { return Ok(Standing::Refused(Unwired::Needless)) };
-        Ok(standing(&step.dataflow.node.circuits, &self.key_for(stage, step, shards)?.0))
+    /// Why no circuit would answer a run for these shards, if that can be told at once.
+    pub(super) fn lack(&self, step: &Step, shards: &[Shard]) -> Result<Option<Unwired>> {
+        let (Some(stage), circuits) = (self.key, &step.dataflow.node.circuits) else {
+            return Ok(Some(Unwired::Needless));
+        };
+        Ok(match standing(circuits, &self.key_for(stage, step, shards)?.0) {
+            Standing::Ready(_) => None,
+            Standing::Missing => kin(circuits, &stage, shards).is_empty().then_some(Unwired::NotBuilt),
+            Standing::Refused(reason) => Some(reason),
+        })
+    }
+
+    /// Whether a circuit will answer the run from its own copies of the terms.
+    pub fn reads_no_segment(&self, step: &Step, shards: &[Shard]) -> bool {
+        let key = self.key.and_then(|stage| self.key_for(stage, step, shards).ok());
+        let standing = key.map(|(key, _)| standing(&step.dataflow.node.circuits, &key));
+        matches!(standing, Some(Standing::Ready(ready)) if !ready.reads_segments())
     }
 
     /// In the place of [`Step::start`].
@@ -164,33 +152,31 @@ impl Wire {
     /// None if the run has to be scanned.
     async fn ask_circuit(
         &self,
-        stage: Key,
+        stage: StageKey,
         step: &Step,
         shards: &[Shard],
         permit: Option<&Permit>,
     ) -> Result<Option<Answer>> {
         let (key, cached) = self.key_for(stage, step, shards)?;
-        let leaves = async || -> Result<term_executor::Inputs> {
-            let mut leaves = step.leaves(shards).await?;
-            leaves.extend(cached.clone());
-            Ok(leaves)
-        };
         let mut standing = standing(&step.dataflow.node.circuits, &key);
-        if self.builds() && matches!(standing, Standing::Missing) {
-            standing = self.build((stage, key), step, shards, leaves().await?).boxed().await?;
+        if matches!(standing, Standing::Missing) && stage.lineage.is_some() {
+            standing = self.follow((stage, key), step, shards, permit).boxed().await?;
         }
-        let circuit = match standing {
+        if self.builds() && wants_building(&standing) {
+            standing = self.build((stage, key), step, shards, cached.clone()).boxed().await?;
+        }
+        let ready = match standing {
             _ if self.aim == Aim::Build => {
                 return Ok(Some(Answer { batch: batch_of(&step.types(), &[]), trace: Trace::default() }));
             }
-            Standing::Built(circuit) => circuit,
+            Standing::Ready(ready) => ready,
             Standing::Missing => return Ok(self.note("missing", |tally| tally.missing += 1)),
             Standing::Refused(_) => return Ok(self.note("refused", |tally| tally.refused += 1)),
         };
-        let edits = step.edits_for(&self.edits, shards).await?;
-        let (leaves, mut limits) = (leaves().await?, step.limits());
-        limits.memory_bytes = limits.memory_bytes.max(ANSWER_BYTES_MIN);
-        let work = move || match circuit.answer(&edits, &leaves, limits) {
+        let (edits, limits) = (step.edits_for(&self.edits, shards).await?, step.circuit_limits());
+        let leaves = ready.leaves(step, shards, cached).await?;
+        let (behind, is_worn) = (ready.terms_behind(), !self.builds() && ready.pay());
+        let work = move || match ready.answer(&edits, &leaves, limits) {
             Err(error) if error.code == Code::OUT_OF_MEMORY && error.cause() == Cause::TooLarge => Ok(None),
             answered => answered.map(Some),
         };
@@ -198,7 +184,7 @@ impl Wire {
             return Ok(self.note("too_large", |tally| tally.refused += 1));
         };
         let trace = report.trace.clone();
-        self.note("answered", |tally| tally.add(Tally { answered: 1, report, ..Tally::default() }));
+        self.note("answered", |tally| tally.add(Tally { answered: 1, behind, is_worn, report, ..Tally::default() }));
         Ok(Some(Answer { batch, trace }))
     }
 
@@ -210,47 +196,109 @@ impl Wire {
         None
     }
 
-    async fn build(
+    /// Makes this version's circuit of another's, if there is one.
+    async fn follow(
         &self,
-        (stage, key): (Key, Key),
+        (stage, key): (StageKey, Key),
         step: &Step,
         shards: &[Shard],
-        leaves: term_executor::Inputs,
+        permit: Option<&Permit>,
     ) -> Result<Standing> {
         let circuits = &step.dataflow.node.circuits;
-        let _turn = circuits.turn(key).await;
-        let known = standing(circuits, &key);
-        if !matches!(known, Standing::Missing) {
+        // Scenarios wait for each other, but never for work of a lower priority, nor while they keep a permit from it.
+        let waits = !self.builds() && permit.is_none();
+        let _turn = OptionFuture::from(waits.then(|| circuits.turn(key.part(&"following")))).await;
+        let (known, kin) = (standing(circuits, &key), kin(circuits, &stage, shards));
+        let (Standing::Missing, Some(Ok(other))) = (&known, kin.first().map(|(_, it)| &it.outcome)) else {
             return Ok(known);
+        };
+        let followed = match other.follow(step, shards, permit).await {
+            Err(error) if Fallback::Uncached.answers(&error) => None,
+            followed => followed?,
+        };
+        for (key, forebear) in forebears(circuits, &stage, shards) {
+            match followed {
+                // What they share is counted once.
+                Some(_) => circuits.insert(key, forebear, 0),
+                None => circuits.remove::<Kept>(&key),
+            }
         }
-        let permit = step.pool().permit(false).await?;
-        let (plan, edits, room_bytes) = (step.plan.clone(), self.edits.clone(), room_bytes(circuits));
+        Ok(match (standing(circuits, &key), followed) {
+            (Standing::Missing, Some(ready)) => keep((stage, key), step, shards, (Ok(Arc::new(ready)), "followed"), 0),
+            (known, _) => known,
+        })
+    }
+
+    async fn build(
+        &self,
+        (stage, key): (StageKey, Key),
+        step: &Step,
+        shards: &[Shard],
+        cached: term_executor::Inputs,
+    ) -> Result<Standing> {
+        if fail::eval("circuit::never_built", drop).is_some() {
+            return std::future::pending().await;
+        }
+        let circuits = &step.dataflow.node.circuits;
+        let _turn = circuits.turn(key).await;
+        let room_bytes = match standing(circuits, &key) {
+            known if !wants_building(&known) => return Ok(known),
+            Standing::Ready(worn) => room_bytes(circuits, worn.size_bytes()),
+            _ => room_bytes(circuits, 0),
+        };
         let limits = Limits { memory_bytes: room_bytes, thresholds: step.dataflow.thresholds };
-        let work = move || Circuit::build(&plan, &edits.parameters, &leaves, limits).map(Arc::new);
-        let (outcome, name, bug) = match step.pool().compute(permit, work).await {
-            Ok(circuit) => (Ok(circuit), "built", None),
-            Err(error) if error.cause() == Cause::TooLarge => (Err(Unwired::TooLarge), "too_large", None),
-            Err(error) if Fallback::Uncached.answers(&error) => (Err(Unwired::BaselineFails), "failed", None),
+        let leaves = step.leaves(shards, cached).await?;
+        let (outcome, bug) = match Ready::build(step, shards, self.edits.clone(), leaves, limits).await {
+            Ok(ready) => ((Ok(Arc::new(ready)), "built"), None),
+            Err(error) if error.cause() == Cause::TooLarge => ((Err(Unwired::TooLarge), "too_large"), None),
+            Err(error) if Fallback::Uncached.answers(&error) => ((Err(Unwired::BaselineFails), "failed"), None),
             Err(error) if matches!(error.cause(), Cause::Bug | Cause::Crash | Cause::OpenParameter) => {
                 // Perhaps nobody waits for this error, and then only this tells of it.
                 Fallback::Uncached.count(error.cause());
-                (Err(Unwired::BaselineFails), "failed", Some(error))
+                ((Err(Unwired::BaselineFails), "failed"), Some(error))
             }
             Err(error) => return Err(error),
         };
-        metrics::counter!("whatif_circuit_builds_total", "outcome" => name).increment(1);
-        let bytes = outcome.as_ref().map_or(0, |circuit| circuit.size_bytes());
-        let built = Arc::new(Built { stage, shards: shards.to_vec(), outcome, room_bytes });
-        circuits.insert(key, built.clone(), bytes);
-        bug.map_or_else(|| Ok(built.standing(circuits)), Err)
+        forebears(circuits, &stage, shards).iter().for_each(|(key, _)| circuits.remove::<Kept>(key));
+        let standing = keep((stage, key), step, shards, outcome, room_bytes);
+        bug.map_or(Ok(standing), Err)
     }
 }
 
-fn standing(circuits: &Cache, key: &Key) -> Standing {
-    circuits.get::<Built>(key).map_or(Standing::Missing, |built| built.standing(circuits))
+fn wants_building(standing: &Standing) -> bool {
+    match standing {
+        Standing::Ready(ready) => ready.is_worn(),
+        Standing::Missing => true,
+        Standing::Refused(_) => false,
+    }
+}
+
+/// Puts an outcome in the cache, and counts it under its label.
+fn keep(
+    (stage, key): (StageKey, Key),
+    step: &Step,
+    shards: &[Shard],
+    (outcome, label): (Result<Arc<Ready>, Unwired>, &'static str),
+    room_bytes: usize,
+) -> Standing {
+    let name = |input: &Input| {
+        if let Input::Committed(found, _) = input { Some(found.entry.table.name.clone()) } else { None }
+    };
+    let name = step.inputs.values().find_map(name).filter(|_| stage.lineage.is_some());
+    let kept =
+        Arc::new(Kept { stage, shards: shards.to_vec(), outcome, room_bytes, name, outdated_at: OnceLock::new() });
+    let circuits = &step.dataflow.node.circuits;
+    circuits.insert(key, kept.clone(), kept.size_bytes());
+    metrics::counter!("whatif_circuit_builds_total", "outcome" => label).increment(1);
+    kept.standing(circuits)
 }
 
 impl Step {
+    pub(super) fn circuit_limits(&self) -> Limits {
+        let limits = self.limits();
+        Limits { memory_bytes: limits.memory_bytes.max(ANSWER_BYTES_MIN), ..limits }
+    }
+
     /// Its own, and those of the stages that it reads as they are run.
     pub(crate) fn wires(&self) -> impl Iterator<Item = &Arc<Wire>> {
         self.wire.iter().chain(self.wired_inputs().filter_map(|step| step.wire.as_ref()))
@@ -263,12 +311,12 @@ impl Step {
     /// How some shards are divided into runs, if it has to do with circuits.
     pub(crate) fn wired_runs(&self, shards: &[Shard]) -> Option<Vec<Vec<Shard>>> {
         let (stage, builds) = self.wires().find_map(|wire| Some((wire.key?, wire.builds())))?;
-        let mut known = self.dataflow.node.circuits.all_of::<Built>(stage.manifest());
-        known.retain(|(_, built)| built.stage == stage && !built.shards.is_empty());
-        known.sort_by_key(|(_, built)| Reverse(built.shards.len()));
+        let mut known = self.dataflow.node.circuits.all::<Kept>();
+        known.retain(|kept| kept.stage.is_akin(&stage) && !kept.shards.is_empty());
+        known.sort_by_key(|kept| (kept.stage != stage, Reverse(kept.shards.len())));
         let (mut runs, mut left) = (vec![], shards.to_vec());
         left.sort_unstable();
-        for (_, built) in known {
+        for built in known {
             if built.shards.iter().all(|shard| left.binary_search(shard).is_ok()) {
                 left.retain(|shard| built.shards.binary_search(shard).is_err());
                 runs.push(built.shards.clone());

@@ -12,9 +12,11 @@
 //! The `SELECT` is no part of a wiring. It reads the last stage's rows, and where those lie in shards it does so beside them ([`Input::Wired`]).
 //!
 //! Circuits are built only by [a run of the baseline](Dataflow::build_circuits) through all stages. So the gathered rows that a later stage
-//! is built from are the baseline's too, and no scenario leaves anything behind.
+//! is built from are the baseline's too, and no scenario leaves anything behind. A refresh is followed wherever it is first met (`ready`, `kept`).
 
 mod holder;
+mod kept;
+mod ready;
 
 use std::fmt;
 use std::sync::Arc;
@@ -27,10 +29,12 @@ use fallback::Fallback;
 use tables::{Format, Relation};
 use term_executor::Summary;
 
+use self::holder::Aim;
 pub use self::holder::Tally;
 pub(crate) use self::holder::Wire;
-use self::holder::{Aim, Standing};
-use crate::cache::Key;
+pub(crate) use self::kept::LINGERS_FOR;
+use self::kept::StageKey;
+use crate::cache::{Key, digest_of};
 use crate::input::{Input, Inputs, gathered_statistics, statistics};
 use crate::node::Dataflow;
 use crate::shards::ShardTask;
@@ -72,7 +76,7 @@ pub struct Wiring {
 struct WiredStage {
     plan: Arc<Plan>,
     runs: Runs,
-    key: Key,
+    key: StageKey,
     /// Whether its stored inputs alone make it worth a circuit.
     is_large: bool,
 }
@@ -127,8 +131,10 @@ impl StageRun {
         self.wire.tally.lock().clone()
     }
 
-    pub fn has_missed(&self) -> bool {
-        self.wire.tally.lock().missing > 0
+    /// Whether a circuit was missing, or is worn.
+    pub fn wants_building(&self) -> bool {
+        let tally = self.wire.tally.lock();
+        tally.missing > 0 || tally.is_worn
     }
 
     pub fn was_answered_by_circuit(&self) -> bool {
@@ -191,11 +197,17 @@ impl Dataflow {
 
         let (mut stages, stored) = (vec![], sources.clone());
         for (stage, number) in staged.staged.stages.iter().zip(0..) {
-            let names = Vec::from_iter(stage.plan.sources().iter().map(|it| open.inputs.get(it).map(Input::identity)));
+            let (read, plan) = (stage.plan.sources(), digest_of(&(&stage.plan, thresholds)));
+            let inputs = || read.iter().filter_map(|source| open.inputs.get(source));
+            let place = |input: &Input| {
+                if let Input::Committed(found, at) = input { Some((found.entry.id, *at)) } else { None }
+            };
+            let places = inputs().map(place).collect::<Option<Vec<_>>>().filter(|places| !places.is_empty());
+            let key = Key::new(open.manifest, &(plan, Vec::from_iter(inputs().map(Input::identity))));
             stages.push(WiredStage {
                 plan: Arc::new(stage.plan.clone()),
                 runs: stage.runs.clone(),
-                key: Key::new(open.manifest, &(&stage.plan, names, thresholds)),
+                key: StageKey { key, lineage: places.map(|places| digest_of(&(plan, places))) },
                 is_large: is_large(&stage.plan, &stored),
             });
             let rows = estimate_rows(&stage.plan, &sources) as u64;
@@ -236,12 +248,11 @@ impl Dataflow {
                 head = &wiring.heads[1];
                 break;
             }
-            if wiring.stages.len() == 1 && !is_for_each_shard {
-                match wire.standing(&step, &wiring.shards_of_once(self))? {
-                    Standing::Built(_) => {}
-                    Standing::Missing => return Ok(Err(Unwired::NotBuilt)),
-                    Standing::Refused(reason) => return Ok(Err(reason)),
-                }
+            if wiring.stages.len() == 1
+                && !is_for_each_shard
+                && let Some(reason) = wire.lack(&step, &wiring.shards_of_once(self))?
+            {
+                return Ok(Err(reason));
             }
             let (rows, ran) = if is_last && is_for_each_shard {
                 (Input::Wired(Arc::new(WiredRows { step, relation: wiring.result.clone() })), None)

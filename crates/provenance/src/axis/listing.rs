@@ -13,7 +13,7 @@ use keys::numbering::{Keys, Numbered};
 use super::Family;
 use super::outcomes::{Tag, Tagged};
 use crate::build::same;
-use crate::evaluate::Rows;
+use crate::rows::Rows;
 
 /// Of a variable and a point.
 const PAIRS_MAX: usize = 1 << 22;

@@ -32,9 +32,9 @@ use self::cost::Candidate;
 use self::lift::Lifter;
 use crate::classes::Line;
 use crate::estimate::Estimates;
-use crate::evaluate::Rows;
 use crate::levels::Polynomials;
 use crate::registry::Registry;
+use crate::rows::Rows;
 use crate::valuation::Valuation;
 
 /// The most rows of a fixed part that one node holds. Estimates of folding err on the high side, so it tries for more, unless

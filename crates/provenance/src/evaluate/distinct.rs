@@ -1,16 +1,11 @@
 //! `DISTINCT` aggregates with too many values to keep.
 //!
 //! `count(DISTINCT customer) by month` is a count by month over the groups by month and customer. A scan takes those groups as
-//! they lie, and need not hold them. A patch recomputes the changed customers' groups, and adds the difference to the count.
+//! they lie, and need not hold them.
 
-use std::pin::Pin;
-
-use algebra::{Fresh, Plan, without_aliases, without_distinct};
+use algebra::{Fresh, Plan, without_distinct};
 use exact::Result;
 use itertools::Itertools;
-
-use super::Evaluator;
-use super::graph::Node;
 
 /// The same rows from two ordinary aggregates, if the plan is an aggregate with one `DISTINCT` argument.
 fn in_two(plan: &Plan, fresh: &mut Fresh) -> Result<Option<Plan>> {
@@ -24,25 +19,4 @@ fn in_two(plan: &Plan, fresh: &mut Fresh) -> Result<Option<Plan>> {
 pub(super) fn all_in_two(plan: Plan) -> Result<Plan> {
     let mut fresh = Fresh::after([&plan]);
     plan.rewrite(&mut |plan| Ok(in_two(&plan, &mut fresh)?.unwrap_or(plan)))
-}
-
-impl Evaluator<'_> {
-    /// Evaluates such an aggregate as two. None if the operator is no such.
-    pub(super) async fn in_two(&mut self, operator: &Plan, input: &Node) -> Result<Option<Node>> {
-        let Some(both) = in_two(operator, &mut self.fresh)? else { return Ok(None) };
-        // The meter knows the argument's own column, and no other name for it.
-        self.chain(without_aliases(both), input.clone()).await.map(Some)
-    }
-
-    /// Evaluates some operators, of which each reads the next and the last this input.
-    fn chain(&mut self, mut plan: Plan, input: Node) -> Pin<Box<dyn Future<Output = Result<Node>> + Send + '_>> {
-        Box::pin(async move {
-            let Some(below) = plan.inputs_mut().pop().map(Plan::take) else { return Ok(input) };
-            let below = self.chain(below, input).await?;
-            match plan {
-                Plan::Aggregate { .. } => self.keyed(&plan, below, true).await,
-                _ => self.row_by_row(&plan, below),
-            }
-        })
-    }
 }

@@ -6,16 +6,9 @@
 use algebra::{Distribution, Fresh, JoinKind, Plan, Source};
 use exact::Column;
 
-use super::Evaluator;
 use crate::levels::Polynomials;
 use crate::passing::{equal_columns, listing};
 use crate::registry::Registry;
-
-impl Evaluator<'_> {
-    pub(super) fn name_shards(&mut self, plan: &mut Plan) {
-        name_shards(plan, self.registry, &mut self.fresh);
-    }
-}
 
 impl Polynomials {
     /// Has a plan over these terms show which shards it needs, as far as its filters tell.

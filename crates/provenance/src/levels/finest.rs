@@ -134,7 +134,6 @@ impl<'a> Subject<'a> {
                 in_chain: true,
                 premises: vec![],
                 terms: Default::default(),
-                survey: Default::default(),
                 digest: Default::default(),
             },
             unique,

@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::demand::Want;
 pub use self::finest::{Draft, Size, Subject};
-use crate::evaluate::Survey;
 use crate::footprint::Footprint;
 use crate::memo::Memo;
 use crate::refresh::Premise;
@@ -42,11 +41,9 @@ pub(crate) struct Level {
     /// What its residual and the definitions of its terms presume.
     #[serde(default)]
     pub premises: Vec<Premise>,
-    /// These two go by the statistics of its terms, and only ever decide what an answer costs.
+    /// It goes by the statistics of its terms, and only ever decides what an answer costs.
     #[serde(skip)]
     pub terms: Memo<u64>,
-    #[serde(skip)]
-    pub survey: Memo<Survey>,
     /// Of its residual.
     #[serde(skip)]
     pub digest: Memo<[u8; 32]>,
@@ -79,7 +76,6 @@ impl Level {
             in_chain: false,
             premises,
             terms: Memo::default(),
-            survey: Memo::default(),
             digest: Memo::default(),
         })
     }
@@ -97,7 +93,7 @@ impl Level {
 
 impl AsMut<Registry> for Polynomials {
     fn as_mut(&mut self) -> &mut Registry {
-        self.levels.iter_mut().for_each(|level| (level.terms, level.survey, level.digest) = Default::default());
+        self.levels.iter_mut().for_each(|level| (level.terms, level.digest) = Default::default());
         &mut self.registry
     }
 }

@@ -22,10 +22,10 @@ use itertools::Itertools;
 
 use super::delta::Delta;
 use super::keys::Keys;
+use super::restrict::restricted;
 use super::rows::RANGE_ROWS_MIN;
 use super::{Coefficients, Refresh, declined};
 use crate::build::{choose, is_null, is_true, not};
-use crate::evaluate::restricted;
 
 /// So few groups are all stored again, which costs no more than looking for some.
 const FEW_GROUPS: u64 = 2000;

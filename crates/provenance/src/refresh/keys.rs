@@ -5,8 +5,9 @@ use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector
 use itertools::Itertools;
 
 use super::Refresh;
+use super::restrict::{Listed, outside, restricted};
 use crate::build::{is_empty, is_null, same};
-use crate::evaluate::{Listed, Rows, outside, restricted};
+use crate::rows::Rows;
 
 /// A condition lists no more values than this, and gives their range instead.
 const LISTED_MAX: u64 = 100_000;

@@ -19,8 +19,10 @@
 mod delta;
 mod groups;
 mod keys;
+mod measures;
 mod parts;
 mod premises;
+mod restrict;
 mod rows;
 mod totals;
 
@@ -36,9 +38,9 @@ pub use self::premises::Premise;
 pub(crate) use self::premises::{Claim, Origins};
 pub use self::totals::{with_few_groups, with_totals};
 use crate::build::{is_empty, union};
-use crate::evaluate::Rows;
 use crate::registry::Registry;
 use crate::repeatable::is_repeatable;
+use crate::rows::Rows;
 use crate::valuation::Valuation;
 
 /// Looking for a term costs about as much as so many rows of a definition do. So few are looked for in any case.

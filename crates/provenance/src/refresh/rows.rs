@@ -4,9 +4,10 @@ use algebra::{Plan, SortKey, Statistics};
 use exact::{Aggregate, Column, Expr, Function, Result, Series, Type, Value};
 
 use super::delta::over;
+use super::restrict::restricted;
 use super::{Refresh, declined};
-use crate::evaluate::{Rows, restricted};
 use crate::registry::NEAR_UNIQUE;
+use crate::rows::Rows;
 
 /// With so many removed rows it is worth asking whether they are all that lies in some range, as an expired month's are.
 pub(super) const RANGE_ROWS_MIN: u64 = 20_000;

@@ -14,8 +14,8 @@ use exact::{Aggregate, Fold, Result, Type, Value};
 
 use super::Editor;
 use super::groups::{Groups, folded};
+use super::measures::Totals;
 use super::parts::Coefficients;
-use crate::evaluate::Totals;
 use crate::repeatable::is_repeatable;
 
 /// Totals are kept for a source of so many rows, if they are likely to be so many times fewer.
@@ -96,7 +96,7 @@ fn rewritten(
         {
             return Ok(operator);
         }
-        let Some(mut totals) = Totals::of(keys, aggregates, true, &mut fresh)? else { return Ok(operator) };
+        let Some(mut totals) = Totals::of(keys, aggregates, &mut fresh)? else { return Ok(operator) };
         if totals.all_keys().is_empty() {
             totals.hidden.push((fresh.column(Type::Bool), true.into()));
         }

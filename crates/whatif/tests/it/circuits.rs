@@ -9,11 +9,18 @@ use crate::http::Http;
 /// Nothing folds in it.
 const CHARGES: &str = "SELECT k, count(*), sum(round(x * 1.7 / (id + 1), 2)) FROM f JOIN a USING (a) GROUP BY 1";
 const BILLS: &str = "SELECT a, sum(round(x * 1.7 / (id + 1), 2)) AS bill FROM f GROUP BY 1";
+const BUILT: &str = "whatif_circuit_builds_total{outcome=\"built\"}";
+const FOLLOWED: &str = "whatif_circuit_builds_total{outcome=\"followed\"}";
 const ONE_ROW: &str = "UPDATE f SET x = 999 WHERE id = 4711";
 
-fn analyzed(star: &mut Star, statements: &str, select: &str) -> Result<String> {
+pub fn analyzed(star: &mut Star, statements: &str, select: &str) -> Result<String> {
     let explained = star.client.execute(&format!("EXPLAIN ANALYZE WHAT IF ({statements}) {select}"))?;
     Ok(explained.golden_rows().concat().join("\n"))
+}
+
+pub fn terms_read(analyzed: &str) -> Result<u64> {
+    let (_, count) = analyzed.split_once("Read in all: ").with_context(|| analyzed.to_owned())?;
+    Ok(count.split(' ').next().unwrap_or_default().parse()?)
 }
 
 fn is_all_wired(explained: &str) -> bool {
@@ -21,7 +28,7 @@ fn is_all_wired(explained: &str) -> bool {
 }
 
 /// Holds the answer to a rerun's until circuits give all of it.
-fn comes_to_be_wired(star: &mut Star, query: &str, statements: &str) {
+pub fn comes_to_be_wired(star: &mut Star, query: &str, statements: &str) {
     eventually(&format!("circuits answer {statements} of {query}"), || {
         star.ask(query, statements).unwrap();
         is_all_wired(&analyzed(star, statements, "SELECT * FROM c").unwrap())
@@ -71,8 +78,7 @@ fn a_small_change_reads_few_terms_and_tells_where_the_time_went() -> Result<()> 
     let statement = "UPDATE a SET k = 0 WHERE a IN (77, 78)";
     comes_to_be_wired(&mut star, CHARGES, statement);
     let told = analyzed(&mut star, statement, "SELECT * FROM c")?;
-    let (_, count) = told.split_once("Read in all: ").context("no count")?;
-    assert!((2..100).contains(&count.split(' ').next().context("no count")?.parse::<u32>()?), "{told}");
+    assert!((2..100).contains(&terms_read(&told)?), "{told}");
     assert!(told.contains("Wired:") && told.contains(" recomputed, ") && told.contains("ms in steps"), "{told}");
     Ok(())
 }
@@ -100,7 +106,7 @@ fn a_select_reads_sharded_rows_beside_their_circuits() -> Result<()> {
 fn circuits_are_built_before_anyone_asks_and_go_with_their_version() -> Result<()> {
     let (mut star, http) = with_metrics()?;
     let is_ready = |star: &mut Star, when: &str, builds_before: f64| {
-        eventually(when, || metric(&http, "whatif_circuit_builds_total{outcome=\"built\"}") > builds_before);
+        eventually(when, || metric(&http, BUILT) > builds_before);
         let told = analyzed(star, ONE_ROW, "SELECT * FROM c").unwrap();
         assert!(told.contains("In circuits"), "{when}: {told}");
     };
@@ -112,7 +118,8 @@ fn circuits_are_built_before_anyone_asks_and_go_with_their_version() -> Result<(
     star.reconnect()?;
     is_ready(&mut star, "it is built after a restart", 0.0);
     star.client.execute("DELETE FROM f WHERE id = 9; REFRESH CAPTURE c")?;
-    is_ready(&mut star, "it is built after a refresh", 1.0);
+    eventually("it follows a refresh", || metric(&http, FOLLOWED) > 0.0);
+    is_ready(&mut star, "it is ready after a refresh", 0.0);
     assert!(metric(&http, "whatif_circuit_bytes") > 0.0);
     star.client.execute("DROP CAPTURE c")?;
     eventually("it goes", || metric(&http, "whatif_circuit_bytes") == 0.0);
@@ -160,4 +167,76 @@ fn a_circuit_has_the_errors_of_a_rerun_and_no_others() -> Result<()> {
         assert_eq!(outcome.err().map(|failure| failure.code).as_deref(), Some(code), "{statements}");
     }
     star.ask(query, "DELETE FROM f WHERE id = 7; UPDATE f SET x = 5 WHERE 1 / (id - 7) = 1").map(drop)
+}
+
+/// From now on a build never ends.
+fn stall_builds(star: &mut Star, after: u32) -> Result<()> {
+    star.service.restart_with(0, &[("FAILPOINTS", &format!("circuit::never_built={after}*off->return"))])?;
+    star.reconnect()
+}
+
+#[test]
+fn a_scenario_does_not_wait_for_a_missing_circuit() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.capture(CHARGES, "UPDATE f SET x")?;
+    stall_builds(&mut star, 0)?;
+    star.client.execute("SET statement_timeout = '20s'")?;
+    for _ in 0..3 {
+        let told = star.ask(CHARGES, ONE_ROW)?;
+        assert!(told.contains("not built yet") && !told.contains("by 1 circuit"), "{told}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_circuit_follows_refreshes_and_merges_without_being_built_again() -> Result<()> {
+    let (mut star, http) = with_metrics()?;
+    let query = "SELECT k, max(bill), sum(bill), count(*) FROM \
+        (SELECT a, sum(round(x * 1.7 / (id + 1), 2)) AS bill FROM f GROUP BY 1) t JOIN a USING (a) GROUP BY 1";
+    star.client.execute("RESET merge_limit_terms")?;
+    star.capture(query, "UPDATE f SET x")?;
+    stall_builds(&mut star, 1)?;
+    comes_to_be_wired(&mut star, query, ONE_ROW);
+    for round in 1..12 {
+        star.client.execute(&format!(
+            "INSERT INTO f SELECT 60000 + {round} * 100 + i, i * 131, 0, 0, 900 FROM generate_series(0, 29) i;
+             DELETE FROM f WHERE id IN ({round}, 60000 + {round} * 100 - 95);
+             UPDATE a SET k = 99 WHERE a = {round}"
+        ))?;
+        star.client.execute("REFRESH CAPTURE c")?;
+        let told = analyzed(&mut star, ONE_ROW, "SELECT * FROM c")?;
+        assert!(is_all_wired(&told) && told.contains(" terms behind") && terms_read(&told)? < 15_000, "{told}");
+        star.ask(query, ONE_ROW)?;
+    }
+    assert_eq!(metric(&http, BUILT), 1.0);
+    Ok(())
+}
+
+#[test]
+fn holders_follow_a_refresh_and_then_build_what_is_worn() -> Result<()> {
+    let mut star = Star::on(3)?;
+    star.capture(BILLS, "UPDATE f SET x")?;
+    comes_to_be_wired(&mut star, BILLS, ONE_ROW);
+    star.client.execute("UPDATE f SET x = x + 1 WHERE id % 500 = 0")?;
+    star.client.execute("REFRESH CAPTURE c")?;
+    assert!(is_all_wired(&analyzed(&mut star, ONE_ROW, "SELECT * FROM c")?));
+    eventually("no circuit is behind", || !star.ask(BILLS, ONE_ROW).unwrap().contains("behind"));
+    assert!(is_all_wired(&analyzed(&mut star, ONE_ROW, "SELECT * FROM c")?));
+    Ok(())
+}
+
+#[test]
+fn a_circuit_does_not_outlive_a_purge() -> Result<()> {
+    let (mut star, http) = with_metrics()?;
+    star.client.execute("RESET merge_limit_terms")?;
+    star.capture(CHARGES, "UPDATE f SET x")?;
+    stall_builds(&mut star, 1)?;
+    comes_to_be_wired(&mut star, CHARGES, ONE_ROW);
+    star.client.execute("DELETE FROM f WHERE a = 77")?;
+    star.client.execute("REFRESH CAPTURE c")?;
+    assert!(star.ask(CHARGES, ONE_ROW)?.contains(" terms behind"));
+    star.client.execute("PURGE TABLE f")?;
+    assert!(star.ask(CHARGES, ONE_ROW)?.contains("not built yet"));
+    eventually("it goes", || metric(&http, "whatif_circuit_bytes") == 0.0);
+    Ok(())
 }

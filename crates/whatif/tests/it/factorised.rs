@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use bench::{Connection, Service};
 
 use crate::WHATIF;
+use crate::circuits::{analyzed, comes_to_be_wired, terms_read};
 
 const FACTS: u64 = 60_000;
 const SETTINGS: &str = "SET merge_limit_terms = 5000; SET long_scan_terms = 5000; SET level_cache = off";
@@ -41,13 +42,6 @@ impl Star {
         Ok(star)
     }
 
-    /// For the tests of the evaluator that circuits replace. [`Star::ask`] holds both to the rerun.
-    pub fn without_circuits(nodes: usize) -> Result<Star> {
-        let mut star = Star::on(nodes)?;
-        star.client.execute("SET circuits = off")?;
-        Ok(star)
-    }
-
     pub fn reconnect(&mut self) -> Result<()> {
         self.client = self.service.connect(0)?;
         self.client.execute(SETTINGS).map(drop)
@@ -68,20 +62,17 @@ impl Star {
         Ok(self.client.notices.iter().filter_map(|notice| notice.split_once(" terms for ")?.0.parse().ok()).collect())
     }
 
-    /// Holds the capture's answer to the query's on the changed tables, and gives the first lines of its explanation.
+    /// Holds the capture's answer, and that of a scan, to the query's on the changed tables. Gives the first lines of its explanation.
     pub fn ask(&mut self, query: &str, statements: &str) -> Result<String> {
         let scenario = format!("WHAT IF ({statements}) SELECT * FROM c");
         let rerun = self.client.execute(&format!("WHAT IF ({statements}) {query}"))?;
         let answer = self.client.execute(&scenario)?;
         assert!(answer.equals(&rerun, false), "{statements}\n{answer}\n{rerun}");
         let explained = self.explain(&scenario)?;
-        if self.client.execute("SHOW circuits")?.scalar() == Some("off") {
-            let waits = self.client.execute("SHOW level_cache")?.scalar().unwrap_or_default().to_owned();
-            self.client.execute("SET circuits = on; SET level_cache = wait")?;
-            let wired = self.client.execute(&scenario)?;
-            assert!(wired.equals(&rerun, false), "by circuits: {statements}\n{wired}\n{rerun}");
-            self.client.execute(&format!("SET circuits = off; SET level_cache = {waits}"))?;
-        }
+        self.client.execute("SET circuits = off")?;
+        let scanned = self.client.execute(&scenario)?;
+        assert!(scanned.equals(&rerun, false), "by a scan: {statements}\n{scanned}\n{rerun}");
+        self.client.execute("RESET circuits")?;
         Ok(explained.split("Stage").next().unwrap_or_default().into())
     }
 
@@ -90,8 +81,10 @@ impl Star {
         Ok(self.client.execute(&format!("EXPLAIN {statement}"))?.golden_rows().concat().join("\n"))
     }
 
+    /// Whether circuits answer it, and compute again only a small part of what a scan would read.
     pub fn is_patched(&mut self, query: &str, statements: &str) -> Result<bool> {
-        Ok(self.ask(query, statements)?.contains("Patched:"))
+        comes_to_be_wired(self, query, statements);
+        Ok(terms_read(&analyzed(self, statements, "SELECT * FROM c")?)? < FACTS / 4)
     }
 }
 
@@ -192,7 +185,7 @@ fn variables_are_not_copied_and_still_cover_the_rows_that_the_query_drops() -> R
 
 #[test]
 fn sums_are_patched_through_any_operator_that_keeps_runs_apart() -> Result<()> {
-    let mut star = Star::without_circuits(1)?;
+    let mut star = Star::on(1)?;
     for query in [
         "SELECT k, sum(x) FROM f JOIN a USING (a) GROUP BY 1",
         "SELECT k, count(*), sum(least(total, 9000)) FROM (SELECT a, sum(x) total FROM f GROUP BY 1) t JOIN a USING (a) GROUP BY 1",
@@ -216,21 +209,22 @@ fn sums_are_patched_through_any_operator_that_keeps_runs_apart() -> Result<()> {
 
 #[test]
 fn a_group_that_loses_its_extreme_is_recomputed() -> Result<()> {
-    let mut star = Star::without_circuits(1)?;
+    let mut star = Star::on(1)?;
     let query = "SELECT h, max(id + x), min(id), count(*) FROM f GROUP BY 1";
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
     assert!(star.is_patched(query, "UPDATE f SET x = 99999 WHERE id = 4711; DELETE FROM f WHERE id = 5000")?);
-    assert!(star.ask(query, "DELETE FROM f WHERE id = 0")?.contains("lost an extreme"));
+    assert!(star.is_patched(query, "DELETE FROM f WHERE id = 0")?);
     Ok(())
 }
 
 #[test]
 fn a_patched_sum_shows_the_places_of_the_rows_that_are_left() -> Result<()> {
-    let mut star = Star::without_circuits(1)?;
+    let mut star = Star::on(1)?;
     let query = "SELECT h, sum(CASE WHEN id >= 1000 THEN 1 ELSE x * 0.000001 END)::text FROM f GROUP BY 1";
     star.capture(query, "DELETE FROM f")?;
     assert!(star.is_patched(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
-    assert!(star.is_patched(query, "DELETE FROM f WHERE id < 1000")?);
+    // Every group loses its longest values, and so is added up again.
+    comes_to_be_wired(&mut star, query, "DELETE FROM f WHERE id < 1000");
     Ok(())
 }
 
@@ -285,7 +279,7 @@ fn a_join_on_the_hour_alone_is_known_to_multiply() -> Result<()> {
 
 #[test]
 fn a_table_that_is_read_twice_is_patched_on_both_ends() -> Result<()> {
-    let mut star = Star::without_circuits(1)?;
+    let mut star = Star::on(1)?;
     let query = "SELECT near.k, far.k AS far, sum(x) FROM f JOIN a near USING (a) LEFT JOIN a far ON far.a = f.id % 4000 GROUP BY 1, 2";
     star.capture(query, "UPDATE a SET k; DELETE FROM a")?;
     assert!(star.is_patched(query, "DELETE FROM a WHERE a IN (1, 2, 3); UPDATE a SET k = 0 WHERE a = 4")?);
@@ -294,7 +288,7 @@ fn a_table_that_is_read_twice_is_patched_on_both_ends() -> Result<()> {
 
 #[test]
 fn changed_runs_are_swapped_in_where_nothing_can_be_subtracted() -> Result<()> {
-    let mut star = Star::without_circuits(1)?;
+    let mut star = Star::on(1)?;
     let query = "SELECT a, max(x), count(DISTINCT h) FROM f GROUP BY 1 HAVING min(x) < 50";
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
     assert!(star.is_patched(query, "UPDATE f SET x = 1 WHERE id IN (7, 4711); DELETE FROM f WHERE a = 1")?);
@@ -303,7 +297,7 @@ fn changed_runs_are_swapped_in_where_nothing_can_be_subtracted() -> Result<()> {
 
 #[test]
 fn a_ranking_opens_the_changed_runs_and_the_best_of_the_others() -> Result<()> {
-    let mut star = Star::without_circuits(1)?;
+    let mut star = Star::on(1)?;
     for order in ["DESC", "ASC", "DESC NULLS LAST"] {
         let query = format!(
             "SELECT a, h, nullif(sum(x), 777) AS total FROM f GROUP BY 1, 2 ORDER BY 3 {order}, 1, 2 LIMIT 20 OFFSET 3"
@@ -318,7 +312,7 @@ fn a_ranking_opens_the_changed_runs_and_the_best_of_the_others() -> Result<()> {
 
 #[test]
 fn a_sum_of_zero_is_told_from_a_group_that_has_vanished() -> Result<()> {
-    let mut star = Star::without_circuits(3)?;
+    let mut star = Star::on(3)?;
     let query = "SELECT b, sum(x) FROM f GROUP BY 1";
     star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
     assert!(star.is_patched(query, "DELETE FROM f WHERE id IN (7, 4711)")?);

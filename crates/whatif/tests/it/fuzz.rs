@@ -12,18 +12,6 @@ const SELDOM_TAKEN: [&str; 2] = ["Bracketed", "the day of"];
 /// No seed is known to reach it. `level_cache` has a test of it.
 const NEVER_DRAWN: &str = "the hour of";
 const WITH_CIRCUITS: [&str; 4] = ["In circuits", "once, by 1 circuit", "within the last plan", "Not wired"];
-const WITHOUT_CIRCUITS: [&str; 10] = [
-    "Patched",
-    "Compared a side",
-    "Summed the changed terms",
-    "Recomputed the changed groups",
-    "Looked for lost extremes",
-    "lost an extreme",
-    "Found the changed partitions",
-    "rows of a ranking",
-    "cannot be kept",
-    "kept baseline in slices",
-];
 /// Of the scenarios that have rows, circuits are to answer one in so many.
 const WIRED_ONE_IN: u64 = 10;
 
@@ -46,24 +34,17 @@ fn agrees_with_postgresql(nodes: usize, threads: usize, seeds: Range<u64>, shape
     let report = without_differences(nodes, threads, seeds, shapes);
     let changes = report.count(|step, verdict| step == Step::Change && *verdict == Verdict::SameRows);
     assert!(!shapes.with_changes || changes >= report.cases, "too few changes were made:\n{report}");
-    // One scenario in 400 loses an extreme, and only a few cases repeat an aggregate. `evaluator` has a test of that.
-    // A baseline that a scenario did without is mostly there by the time that it is explained, and so is a circuit.
+    // A circuit that a scenario did without is mostly there by the time that it is explained.
     // Few results are large enough to stay in their shards. `circuits` has a test of those.
     let is_rare = |way: &str| {
-        way.contains("Computed once")
-            || way.contains("only the keys")
-            || way.contains("without")
+        way.contains("only the keys")
             || way.contains("Not wired")
             || (way.contains("within the last") && report.cases < 600)
-            || (way.contains("extreme") && report.cases < 600)
     };
     let mut expected = WAYS
         .iter()
         .filter(|way| !is_rare(way) && !SELDOM_TAKEN.contains(way) && **way != NEVER_DRAWN)
-        .filter(|way| !shapes.bills || !way.contains("ranking"))
-        .filter(
-            |way| !if shapes.without_circuits { WITH_CIRCUITS.contains(way) } else { WITHOUT_CIRCUITS.contains(way) },
-        )
+        .filter(|way| !shapes.without_circuits || !WITH_CIRCUITS.contains(way))
         // With circuits, few scenarios are scanned.
         .filter(|way| shapes.without_circuits || **way != "Factorised");
     assert!(expected.all(|way| report.ways.contains_key(way)), "a way was never taken:\n{report}");

@@ -224,13 +224,12 @@ fn variables_that_do_not_fold_are_stored_once_and_still_cover_the_rows_that_the_
 #[test]
 fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
-    larkspur.client.execute("SET circuits = off")?;
     let allow = "UPDATE plans SET rate; UPDATE customers SET plan_id; UPDATE calls SET discount BY (call_id, seconds)";
     larkspur.finest(&revenue(), allow)?;
     let ways = [
         ("UPDATE plans SET rate = rate * 0.9", "for UPDATE plans SET rate", "Read directly"),
         ("UPDATE calls SET discount = 0.5 WHERE seconds < 100", "level 0", "Read directly"),
-        ("UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)", "level 0", "Patched"),
+        ("UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)", "level 0", "skipped"),
         ("UPDATE calls SET discount = 0.5 WHERE call_id BETWEEN 300000 AND 300900", "level 0", "skipped"),
         ("UPDATE calls SET discount = 0.5 WHERE seconds > 9 AND call_id IN (7, 4711)", "level 0", "skipped"),
     ];
@@ -288,16 +287,17 @@ fn groups_that_no_value_of_a_parameter_lets_through_are_not_read() -> Result<()>
 #[test]
 fn a_few_rows_are_patched_in_even_if_only_their_table_has_classes() -> Result<()> {
     let mut larkspur = Larkspur::with_calls(600_000)?;
-    larkspur.client.execute("SET circuits = off")?;
     let query = "SELECT kind, sum(seconds * discount) FROM calls GROUP BY 1 ORDER BY 1";
     larkspur.finest(query, "UPDATE calls SET discount BY (call_id)")?;
     let scenario = "WHAT IF (UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)) SELECT * FROM c";
-    let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
-    assert!(explained.contains("Patched"), "{explained}");
+    crate::governing::eventually("a circuit computes few rows", || {
+        let told = larkspur.text(&format!("EXPLAIN ANALYZE {scenario}")).unwrap();
+        told.contains("In circuits") && crate::circuits::terms_read(&told).unwrap() < 100
+    });
     let rerun = query.replace("discount", "CASE WHEN call_id IN (7, 4711) THEN 0.5 ELSE discount END");
     let rerun = larkspur.client.execute(&rerun)?;
     assert!(larkspur.client.execute(scenario)?.equals(&rerun, true));
-    larkspur.client.execute("RESET circuits; SET level_cache = wait")?;
+    larkspur.client.execute("SET circuits = off")?;
     assert!(larkspur.client.execute(scenario)?.equals(&rerun, true));
     Ok(())
 }

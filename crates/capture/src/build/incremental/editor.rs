@@ -17,7 +17,7 @@ use term_executor::Batch;
 
 use super::declined;
 use super::excerpts::Excerpt;
-use crate::ask::rows_of;
+use crate::stored::rows_of;
 
 /// No more changed rows than this pass through the coordinator at once.
 const ROWS_MAX: u64 = 4 << 20;
@@ -101,7 +101,7 @@ impl<'a> Editor<'a> {
         let columns = positions.iter().copied().chain([width, width + 1]).map(column).collect();
         let scan = Plan::Scan { source: source.clone(), columns };
         let held = self.collect(scan.clone(), &[(source, Input::Staged(Arc::new(numbered)))].into()).await?;
-        Ok(rows_of(&held, scan.columns().iter().map(|column| column.ty)))
+        Ok(rows_of(&held, &scan.columns()))
     }
 
     /// How a plan's rows lie, if each shard can make its own, and could before its sources changed. A table that was emptied has
@@ -190,7 +190,7 @@ impl provenance::Editor for Editor<'_> {
         Box::pin(async move {
             let (inputs, columns) = (self.inputs_for(&plan).await?, plan.columns());
             let held = self.collect(plan, &inputs).await?;
-            Ok(rows_of(&held, columns.iter().map(|column| column.ty)))
+            Ok(rows_of(&held, &columns))
         })
     }
 

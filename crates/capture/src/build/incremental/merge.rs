@@ -103,10 +103,10 @@ impl Stack<'_> {
 
 /// Has the capture's layers merged where that is due. Returns at once.
 pub(in crate::build) fn merge_later(call: &statement::Call, name: &str) {
-    let (dataflow, context, name) = (call.dataflow.detached(), crate::cost_context(call), name.to_owned());
+    let (dataflow, name) = (call.dataflow.detached(), name.to_owned());
     tokio::spawn(crate::levels::in_background(async move {
         match Box::pin(merge(&dataflow, &name)).await {
-            Ok(()) => crate::ask::prepare_later(dataflow, context, name),
+            Ok(()) => crate::levels::build_later(dataflow, name),
             Err(error) => {
                 tracing::info!(name, code = error.code.as_str(), "layers stay as they are until the next refresh")
             }

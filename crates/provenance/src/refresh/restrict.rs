@@ -3,8 +3,8 @@
 use algebra::{JoinKind, Plan};
 use exact::{Column, Expr, Function, Type, Value, Vector};
 use itertools::Itertools;
+use keys::numbering::Keys;
 
-use super::runner::distinct;
 use crate::build::{is_null, is_true, not, substituted};
 use crate::passing::across;
 
@@ -78,6 +78,13 @@ fn written_out(condition: &Expr, column: Column, value: &Expr) -> Option<Expr> {
     let mut nodes = 0;
     written.walk(&mut |_| nodes += 1);
     (nodes <= CONDITION_NODES_MAX && !value.can_fail()).then_some(written)
+}
+
+/// Each different value once.
+fn distinct(values: &Vector) -> Vector {
+    let mut keys = Keys::new(values.len);
+    keys.push_vector(values);
+    values.take(&keys.number().firsts)
 }
 
 /// The values that some rows have for a key.

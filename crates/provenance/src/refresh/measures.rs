@@ -30,23 +30,14 @@ pub(crate) struct Totals {
 }
 
 impl Totals {
-    /// None if a sum cannot be undone exactly. Unless it `hides_distinct` values among its keys, a `DISTINCT` aggregate is kept
-    /// as it is, and serves only scenarios that leave it so.
-    pub fn of(
-        keys: &[Column],
-        aggregates: &[(Column, Aggregate)],
-        hides_distinct: bool,
-        fresh: &mut Fresh,
-    ) -> Result<Option<Totals>> {
+    /// None if a sum cannot be undone exactly.
+    pub fn of(keys: &[Column], aggregates: &[(Column, Aggregate)], fresh: &mut Fresh) -> Result<Option<Totals>> {
         let keys = keys.iter().copied().unique().collect();
         let mut totals = Totals { keys, hidden: vec![], measures: vec![], results: vec![] };
         totals.measure(Aggregate::count_rows(), fresh);
         for (column, aggregate) in aggregates {
             let result = match aggregate.fold {
                 Fold::Sum if !aggregate.ty.is_number() => return Ok(None),
-                _ if aggregate.distinct && !hides_distinct => {
-                    merge(aggregate, totals.measure(aggregate.clone(), fresh))
-                }
                 _ if aggregate.distinct => {
                     Aggregate { argument: totals.hide(aggregate.argument.clone(), fresh).into(), ..aggregate.clone() }
                 }
@@ -62,33 +53,7 @@ impl Totals {
             };
             totals.results.push((*column, result));
         }
-        let is_divisible = totals.measures.iter().all(|(_, measure)| !measure.distinct);
-        Ok((is_divisible || totals.hidden.is_empty()).then_some(totals))
-    }
-
-    /// Leaves out the counts of values that are never NULL.
-    pub fn without_counts(&self, is_never_null: impl Fn(&Expr) -> bool) -> Totals {
-        let mut totals = self.clone();
-        for (_, result) in &mut totals.results {
-            if let Expr::Call { function: Function::Case, args, .. } = &result.argument
-                && self.measures.iter().any(|(own, sum)| args[1] == (*own).into() && is_never_null(&sum.argument))
-            {
-                result.argument = args[1].clone();
-            }
-        }
-        let read = Vec::from_iter(totals.results.iter().flat_map(|(_, result)| result.argument.columns()));
-        totals.measures.retain(|(column, _)| *column == self.measures[0].0 || read.contains(column));
-        totals
-    }
-
-    /// For totals that have each group in one row. If those have just one hidden key, no value of it comes twice.
-    pub fn each_once(mut self) -> Totals {
-        if let [(hidden, _)] = &self.hidden[..]
-            && !hidden.ty.has_synonyms()
-        {
-            self.results.iter_mut().for_each(|(_, result)| result.distinct = false);
-        }
-        self
+        Ok(Some(totals))
     }
 
     fn measure(&mut self, aggregate: Aggregate, fresh: &mut Fresh) -> Column {
@@ -135,14 +100,6 @@ impl Totals {
     }
 }
 
-/// The measure over its own results. Of a `DISTINCT` one, a group must have just one.
-pub(super) fn merge(measure: &Aggregate, partial: Column) -> Aggregate {
-    match measure.distinct {
-        true => Aggregate { fold: Fold::Max, argument: partial.into(), distinct: false, ty: measure.ty },
-        false => measure.merge(partial.into()),
-    }
-}
-
 fn column_for<T: PartialEq>(known: &mut Vec<(Column, T)>, ty: Type, wanted: T, fresh: &mut Fresh) -> Column {
     let place = known.iter().position(|(_, own)| *own == wanted).unwrap_or(known.len());
     if place == known.len() {
@@ -151,7 +108,7 @@ fn column_for<T: PartialEq>(known: &mut Vec<(Column, T)>, ty: Type, wanted: T, f
     known[place].0
 }
 
-pub(super) fn is_positive(count: Column) -> Result<Expr> {
+fn is_positive(count: Column) -> Result<Expr> {
     Expr::call(Function::Greater, vec![count.into(), Expr::integer(0)])
 }
 

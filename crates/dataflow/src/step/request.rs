@@ -1,0 +1,134 @@
+//! A step on its way to another node.
+
+use std::sync::Arc;
+
+use algebra::{Plan, Source, Thresholds};
+use cluster::Shard;
+use exact::{Error, Result, ZoneRules};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use tables::{Found, Relation, from_cluster};
+
+use super::{Executor, Step};
+use crate::cached::SentTable;
+use crate::input::{Input, Inputs};
+use crate::node::Dataflow;
+use crate::pools::Priority;
+use crate::portion::Portion;
+use crate::wire::Packed;
+use crate::wired::{Wire, WiredRows};
+
+/// A request with no more files than this is the same for all nodes, and so is encoded once.
+const FILES_SENT_TO_ALL_MAX: usize = 64;
+
+impl Step {
+    /// Whether its request is worth [narrowing](StepRequest::narrow_to) for each node.
+    pub fn sends_many_files(&self) -> bool {
+        let is_sent = |input: &&Input| !matches!(input, Input::Committed(Found { snapshot: Some(_), .. }, _));
+        let sent = self.inputs.values().filter(is_sent).filter_map(Input::relation);
+        sent.map(|relation| relation.narrowable_files()).sum::<usize>()
+            > self.dataflow.thresholds.shrink(FILES_SENT_TO_ALL_MAX)
+    }
+
+    pub fn request(&self) -> Result<StepRequest> {
+        let sent = |input: &Input| match input {
+            Input::Committed(found, place) => Ok(match &found.snapshot {
+                Some(snapshot) => Sent::Committed(snapshot.id(), *place),
+                None => Sent::Staged(found.entry.relations[*place].clone()),
+            }),
+            Input::Staged(relation) | Input::Shuffled { relation, .. } => Ok(Sent::Staged(relation.clone())),
+            Input::Cached(table) => Ok(Sent::Cached(table.sent())),
+            Input::Rows(held) => Packed::new(held).map(Sent::Rows),
+            Input::Wired(rows) => Ok(Sent::Wired(Box::new(rows.step.request()?), rows.relation.clone())),
+            Input::Waves(_) => Err(Error::internal("only a stage that runs once can read another in waves")),
+        };
+        let inputs = self.inputs.iter().map(|(source, input)| Ok((source.clone(), sent(input)?)));
+        let zones =
+            self.wire.as_ref().map_or_else(ZoneRules::default, |wire| wire.edits.zone_rules(ZoneRules::default()));
+        Ok(StepRequest {
+            plan: self.plan.clone(),
+            inputs: inputs.collect::<Result<_>>()?,
+            executor: self.executor,
+            priority: self.priority,
+            is_short: self.is_short,
+            thresholds: self.dataflow.thresholds,
+            zones: self.plan.zone_rules(zones),
+            portion: self.portion.clone(),
+            wire: self.wire.clone(),
+        })
+    }
+}
+
+/// A [`Step`] on its way to another node.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StepRequest {
+    plan: Arc<Plan>,
+    inputs: Vec<(Source, Sent)>,
+    executor: Executor,
+    pub priority: Priority,
+    is_short: bool,
+    thresholds: Thresholds,
+    /// As the sender has them.
+    zones: ZoneRules,
+    portion: Option<Portion>,
+    wire: Option<Arc<Wire>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Sent {
+    Committed(cluster::Segment, usize),
+    Staged(Arc<Relation>),
+    Cached(SentTable),
+    Rows(Packed),
+    Wired(Box<StepRequest>, Arc<Relation>),
+}
+
+impl StepRequest {
+    /// Leaves out the files of all other shards.
+    pub fn narrow_to(&mut self, shards: &[Shard]) {
+        for (_, sent) in &mut self.inputs {
+            if let Sent::Staged(relation) = sent {
+                *relation = Arc::new(relation.narrowed(shards));
+            }
+        }
+    }
+
+    /// Boxed, since a step's input may be another.
+    fn resolve_inner(self, dataflow: &Dataflow) -> BoxFuture<'_, Result<Step>> {
+        self.resolve(dataflow).boxed()
+    }
+
+    pub async fn resolve(self, dataflow: &Dataflow) -> Result<Step> {
+        self.zones.check_are_ours()?;
+        let mut inputs = Inputs::new();
+        for (source, sent) in self.inputs {
+            let input = match sent {
+                Sent::Committed(id, place) => {
+                    Input::Committed(Found::new(dataflow.cluster.snapshot(id).await.map_err(from_cluster)?)?, place)
+                }
+                Sent::Staged(relation) => Input::Staged(relation),
+                Sent::Cached(table) => Input::Cached(Arc::new(table.resolve()?)),
+                Sent::Rows(packed) => Input::Rows(Arc::new(packed.unpack(dataflow.node.transit.hold())?)),
+                Sent::Wired(step, relation) => {
+                    Input::Wired(Arc::new(WiredRows { step: step.resolve_inner(dataflow).await?, relation }))
+                }
+            };
+            inputs.insert(source, input);
+        }
+        let StepRequest { plan, executor, priority, is_short, thresholds, portion, wire, .. } = self;
+        let fills_cache = dataflow.fills_cache || wire.as_ref().is_some_and(|wire| wire.builds());
+        Ok(Step {
+            dataflow: Dataflow { thresholds, fills_cache, ..dataflow.clone() },
+            plan,
+            inputs: Arc::new(inputs),
+            executor,
+            priority,
+            is_short,
+            is_parallel: false,
+            portion,
+            versions: vec![],
+            wire,
+        })
+    }
+}
