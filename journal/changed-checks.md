@@ -231,5 +231,5 @@ No second reader has seen these yet.
 | `Star::is_patched` | It looked for the word `Patched`. Now circuits must give the whole answer, and compute under a quarter of the facts. |
 | `a_patched_sum_shows_the_places_of_the_rows_that_are_left` | **Less strict:** where every group loses its longest values, the answer is checked but not the work. A circuit adds those groups up again. |
 | `evaluator.rs` | The queries and statements stay. Bounds on the rows computed take the place of the names of the evaluator's steps. Two tests of errors went, whose twins are in `circuits.rs`, and two of missing baselines became one of a missing circuit. **`a_scenario_that_names_a_key_goes_to_its_shard_alone` went without a twin,** since that does not hold. Nor is it demanded that a `WITH` query is computed once, or that a change to all of a sum's rows spares a `DISTINCT` count. |
-| `provisioning.rs` | The ways of scans are demanded as before, with `skipped` for `Patched`. A few changed rows must make a circuit compute under 100. |
+| `provisioning.rs` | The ways of scans are demanded as before. Where a patch was to skip terms, a circuit must compute under 5,000 of 566,000 rows, and under 100 in the second test. |
 | `fuzz.rs` | The run without circuits now tests scans. The evaluator's twelve ways are no longer demanded. |

@@ -229,9 +229,9 @@ fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()>
     let ways = [
         ("UPDATE plans SET rate = rate * 0.9", "for UPDATE plans SET rate", "Read directly"),
         ("UPDATE calls SET discount = 0.5 WHERE seconds < 100", "level 0", "Read directly"),
-        ("UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)", "level 0", "skipped"),
-        ("UPDATE calls SET discount = 0.5 WHERE call_id BETWEEN 300000 AND 300900", "level 0", "skipped"),
-        ("UPDATE calls SET discount = 0.5 WHERE seconds > 9 AND call_id IN (7, 4711)", "level 0", "skipped"),
+        ("UPDATE calls SET discount = 0.5 WHERE call_id IN (7, 4711)", "level 0", FEW_BY_CIRCUIT),
+        ("UPDATE calls SET discount = 0.5 WHERE call_id BETWEEN 300000 AND 300900", "level 0", FEW_BY_CIRCUIT),
+        ("UPDATE calls SET discount = 0.5 WHERE seconds > 9 AND call_id IN (7, 4711)", "level 0", FEW_BY_CIRCUIT),
     ];
     ways.into_iter().try_for_each(|(statement, level, way)| assert_way(&mut larkspur, statement, level, way))?;
     // One kernel cannot do two aggregations.
@@ -240,15 +240,23 @@ fn each_scenario_takes_the_shortest_way_and_gets_the_same_answer() -> Result<()>
     assert_way(&mut larkspur, "UPDATE calls SET discount = 0.5 WHERE seconds < 100", "level 0", "Factorised")
 }
 
+const FEW_BY_CIRCUIT: &str = "In circuits";
+
 fn assert_way(larkspur: &mut Larkspur, statement: &str, level: &str, way: &str) -> Result<()> {
     let scenario = format!("WHAT IF ({statement}) SELECT * FROM c ORDER BY 1, 2");
     larkspur.client.execute("RESET ALL; SET circuits = off")?;
     let explained = larkspur.client.execute(&format!("EXPLAIN {scenario}"))?.golden_rows().concat().join("\n");
-    assert!(explained.contains(level) && explained.contains(way), "{explained}");
+    assert!(explained.contains(level) && (way == FEW_BY_CIRCUIT || explained.contains(way)), "{explained}");
     let quick = larkspur.client.execute(&scenario)?;
     larkspur.client.execute("RESET circuits; SET level_cache = off")?;
     let explained = larkspur.text(&format!("EXPLAIN {scenario}"))?;
     assert!(explained.contains(level), "{explained}");
+    if way == FEW_BY_CIRCUIT {
+        crate::governing::eventually(statement, || {
+            let told = larkspur.text(&format!("EXPLAIN ANALYZE {scenario}")).unwrap();
+            told.contains(way) && crate::circuits::terms_read(&told).unwrap() < 5000
+        });
+    }
     assert!(quick.equals(&larkspur.client.execute(&scenario)?, true), "by circuits: {statement}");
     larkspur.client.execute("SET long_scan_terms = '1000M'")?;
     larkspur.client.execute("SET fast_paths = off")?;
