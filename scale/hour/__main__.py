@@ -1,6 +1,7 @@
 """Sends the operator's hour to a running cluster. Faults are not made from here: cut the power meanwhile.
 
     python -m scale.hour setup HOST:PORT,… --calls N
+    python -m scale.hour alone HOST:PORT,… --calls N --out OUT
     python -m scale.hour run HOST:PORT,… --calls N --out OUT && whatif-bench report OUT/*.csv
 
 It signs in by psql's usual environment. Exits with 1 if a quote was wrong, or none could be judged.
@@ -19,6 +20,7 @@ from typing import Any
 
 import psycopg
 
+from .alone import alone
 from .business import FOLLOWING, Business
 from .clients import Nodes
 from .feed import BATCH_EVERY_S, LAST_MARKER, batches, feed, marker_of, watch
@@ -29,12 +31,13 @@ THINKING_S = 10
 BURST_EVERY_S = 30
 #: For signing in.
 LEAD_S = 10
+SETUP_TIMEOUT_S = 120
 REFRESH_EVERY = "15 seconds"
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("step", choices=["setup", "run"])
+    parser.add_argument("step", choices=["setup", "alone", "run"])
     parser.add_argument("addresses", type=lambda text: text.split(","))
     parser.add_argument("--calls", type=int, required=True, help="how many the tables begin with")
     parser.add_argument("--without", nargs="*", default=[], help="captures of scale/tariffs.toml to leave out")
@@ -47,10 +50,14 @@ def arguments() -> argparse.Namespace:
 
 
 def setup(business: Business, connection: psycopg.Connection) -> None:
+    connection.execute(f"SET statement_timeout = '{SETUP_TIMEOUT_S}s'")
     for label, statement in business.setup():
         began = time.monotonic()
-        connection.execute(statement)
-        print(f"{label:32}{time.monotonic() - began:8.2f} s", flush=True)
+        try:
+            outcome = connection.execute(f"/* {label.replace(' ', '.')} */ {statement}").statusmessage
+        except psycopg.errors.QueryCanceled as error:
+            outcome = f"failed: {error}"
+        print(f"{label:32}{time.monotonic() - began:8.2f} s, until {time.time():.2f}: {outcome}", flush=True)
     for capture in FOLLOWING:
         connection.execute(f"ALTER CAPTURE {capture} REFRESH EVERY '{REFRESH_EVERY}'")
 
@@ -97,9 +104,11 @@ def play(job: Callable[[], Coroutine[Any, Any, None]]) -> None:
 def main() -> None:
     args = arguments()
     business = Business(args.calls, args.copies, args.without)
-    with psycopg.connect(f"postgresql://whatif@{args.addresses[-1]}/whatif", autocommit=True) as connection:
+    with psycopg.connect(f"postgresql://whatif@{args.addresses[-1]}/whatif", autocommit=True, prepare_threshold=None) as connection:
         if args.step == "setup":
             setup(business, connection)
+        elif args.step == "alone":
+            alone(business, connection, Random(args.seed), args.out)
         elif not run(business, connection, args):
             sys.exit(1)
 

@@ -35,6 +35,11 @@ class Request:
     #: The customer and the plan, if it is a quote.
     quote: tuple[int, int] | None = None
 
+    @property
+    def named_sql(self) -> str:
+        """With a comment, by which a node's log tells its kind."""
+        return f"/* {self.name} */ {self.sql}"
+
 
 Draw = Callable[[Random], Request]
 
@@ -88,6 +93,9 @@ class Business:
             steps.append((f"create {name}", f"CREATE TABLE {name} ({table['columns']}) DISTRIBUTED {distribution}"))
             steps.append((f"fill {name}", table["rows"].format(**self.sizes)))
         return steps + [(f"capture {capture.name}", capture.create()) for capture in self.captures]
+
+    def kinds(self) -> list[Draw]:
+        return [*self._draws, self.quote, self.program]
 
     def person(self, rng: Random) -> Request:
         return rng.choices(self._draws, self._weights)[0](rng)

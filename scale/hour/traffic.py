@@ -55,7 +55,7 @@ async def send(nodes: Nodes, draw: Draw, rng: Random, dues: list[float], connect
     async def ask(due: float, request: Request) -> None:
         client, miss, answer = idle.popleft() if idle else Client(nodes, out.name), "", None
         try:
-            answer = await asyncio.wait_for(client.execute(request.sql), REQUEST_TIMEOUT_S)
+            answer = await asyncio.wait_for(client.execute(request.named_sql), REQUEST_TIMEOUT_S)
         except TimeoutError:
             miss = "timeout"
         except psycopg.Error as error:

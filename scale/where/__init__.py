@@ -1,0 +1,1 @@
+"""Shows where a cluster's time goes. See docs/scale.md."""

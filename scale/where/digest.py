@@ -1,0 +1,30 @@
+"""Turns a node's log into a table of what it has coordinated and served. The node needs `cluster::gather=debug`.
+
+    python -m scale.where.digest ALL_UNTIL_UNIX_S <node.log
+
+After that instant it keeps a quarter of the statements, and every node keeps the same.
+"""
+
+import json
+import re
+import sys
+from datetime import datetime
+
+#: The driver begins each statement with its name.
+NAMED = re.compile(r"/\* (\S+) \*/")
+
+
+def main() -> None:
+    all_until = float(sys.argv[1])
+    print("statement,role,ended_unix_s,ms,name")
+    for line in sys.stdin:
+        event = json.loads(line) if line.startswith("{") and '"elapsed_us"' in line else {}
+        statement, named = event.get("span", {}).get("id"), NAMED.search(event.get("sql", ""))
+        role = "Coordinator" if named else event.get("role")
+        if statement and role:
+            ended = datetime.fromisoformat(event["timestamp"]).timestamp()
+            if ended < all_until or statement[-1] in "0123":
+                print(statement[-8:], role, f"{ended:.4f}", f"{event['elapsed_us'] / 1e3:.1f}", named[1] if named else "", sep=",")
+
+
+main()
