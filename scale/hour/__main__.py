@@ -21,7 +21,7 @@ from typing import Any
 import psycopg
 
 from .alone import alone
-from .business import FOLLOWING, Business
+from .business import FOLLOWING, Business, named
 from .clients import Nodes
 from .feed import BATCH_EVERY_S, LAST_MARKER, batches, feed, marker_of, watch
 from .judge import judge, judged_rows
@@ -54,7 +54,7 @@ def setup(business: Business, connection: psycopg.Connection) -> None:
     for label, statement in business.setup():
         began = time.monotonic()
         try:
-            outcome = connection.execute(f"/* {label.replace(' ', '.')} */ {statement}").statusmessage
+            outcome = connection.execute(named(label, statement)).statusmessage
         except psycopg.errors.QueryCanceled as error:
             outcome = f"failed: {error}"
         print(f"{label:32}{time.monotonic() - began:8.2f} s, until {time.time():.2f}: {outcome}", flush=True)

@@ -2,12 +2,13 @@
 
 import time
 from collections.abc import Iterator
+from itertools import islice
 from pathlib import Path
 from random import Random
 
 import psycopg
 
-from .business import Business, Draw
+from .business import Business, Draw, named
 from .traffic import waits_file
 
 TIMEOUT_S = 15
@@ -15,6 +16,7 @@ TIMEOUT_S = 15
 FIRST_REQUESTS = 3
 SETTLING_S = 20
 EACH_KIND_S = 1.5
+EACH_KIND_MAX = 200
 
 
 def ask(connection: psycopg.Connection, draw: Draw, rng: Random) -> Iterator[str]:
@@ -22,7 +24,7 @@ def ask(connection: psycopg.Connection, draw: Draw, rng: Random) -> Iterator[str
     while True:
         request, due, miss = draw(rng), time.time(), ""
         try:
-            connection.execute(request.named_sql)
+            connection.execute(named(request.name, request.sql))
         except psycopg.Error as error:
             miss = str(error.sqlstate)
         yield f"{due:.3f},{request.name},{request.group},{(time.time() - due) * 1e3:.3f},{miss},{connection.info.host},0"
@@ -37,7 +39,7 @@ def alone(business: Business, connection: psycopg.Connection, rng: Random, out: 
     with waits_file(out / "first.csv") as file:
         for draw in business.kinds():
             end = time.time() + TIMEOUT_S / 2
-            for _, line in zip(range(FIRST_REQUESTS), ask(connection, draw, rng), strict=False):
+            for line in islice(ask(connection, draw, rng), FIRST_REQUESTS):
                 print(line, file=file)
                 if time.time() > end:
                     break
@@ -47,7 +49,7 @@ def alone(business: Business, connection: psycopg.Connection, rng: Random, out: 
     with waits_file(out / "alone.csv") as file:
         for draw in quick:
             end = time.time() + EACH_KIND_S
-            for line in ask(connection, draw, rng):
+            for line in islice(ask(connection, draw, rng), EACH_KIND_MAX):
                 print(line, file=file)
                 if time.time() > end:
                     break

@@ -35,13 +35,13 @@ class Request:
     #: The customer and the plan, if it is a quote.
     quote: tuple[int, int] | None = None
 
-    @property
-    def named_sql(self) -> str:
-        """With a comment, by which a node's log tells its kind."""
-        return f"/* {self.name} */ {self.sql}"
-
 
 Draw = Callable[[Random], Request]
+
+
+def named(name: str, sql: str) -> str:
+    """With a comment, by which a node's log tells its kind. The log has none that comes before the first word."""
+    return sql.replace(" ", f" /* {name.replace(' ', '.')} */ ", 1)
 
 
 def move(customer: int, plan: int) -> str:

@@ -13,7 +13,7 @@ from typing import TextIO
 
 import psycopg
 
-from .business import Draw, Request
+from .business import Draw, Request, named
 from .clients import Client, Nodes
 
 #: A request that is not answered by then is a miss.
@@ -55,7 +55,7 @@ async def send(nodes: Nodes, draw: Draw, rng: Random, dues: list[float], connect
     async def ask(due: float, request: Request) -> None:
         client, miss, answer = idle.popleft() if idle else Client(nodes, out.name), "", None
         try:
-            answer = await asyncio.wait_for(client.execute(request.named_sql), REQUEST_TIMEOUT_S)
+            answer = await asyncio.wait_for(client.execute(named(request.name, request.sql)), REQUEST_TIMEOUT_S)
         except TimeoutError:
             miss = "timeout"
         except psycopg.Error as error:

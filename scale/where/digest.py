@@ -10,7 +10,7 @@ import re
 import sys
 from datetime import datetime
 
-#: The driver begins each statement with its name.
+#: The driver puts its name in each statement.
 NAMED = re.compile(r"/\* (\S+) \*/")
 
 

@@ -145,9 +145,9 @@ impl Gatherer {
         match &reply {
             // A task's own errors are the client's to hear, and may quote its data.
             Ok(_) | Err(Error::Task { .. } | Error::Overloaded(_)) => {
-                tracing::debug!(parent: span, shards, ?role, ?latency, elapsed_us, "served a request");
+                tracing::debug!(parent: &span, shards, ?role, ?latency, elapsed_us, "served a request");
             }
-            Err(error) => tracing::warn!(parent: span, shards, elapsed_us, %error, "a request failed"),
+            Err(error) => tracing::warn!(parent: &span, shards, elapsed_us, %error, "a request failed"),
         }
         reply
     }
