@@ -6,3 +6,64 @@ The main job has run on 999 machines of one core, and never at the brief's own s
 
 1. For a scenario that all holders take part in, how much of the wait is the median holder's work, how much the tail of the slowest, and how much the way there and back?
 2. Under the operator's hour, are the machines computing, sending or waiting?
+
+## On 200 machines, with the first circuits and the door
+
+One run of 59cdd347 with one mended line of the log, built incrementally ([raw](../scale/results/200-circuits)). This is the brief's size: 200 machines of two cores and 8 GiB in eight racks, and 3 billion calls.
+The calls are narrow, and not a production node's 75 GB. Traffic went through tunnels on the nodes' own cores, and the least round trip was 2 ms. The slowest machine took 2.1 times the median's time for a fixed loop, and hosts stole 3% of the median machine and up to 32%.
+
+First each kind of request ran **alone**, back to back, through one coordinator (seed 7101). Then came 210 s of **the hour** (seed 268972991) without `with_demand`, which takes 10 s alone. After 78 s a rack with a voter was cut off for good.
+
+`scale/where` made the figures. Holders log each request, and their clocks are set by the quickest ways there and back. A phase is the median over the answered statements, in ms from the statement's start.
+
+**The limit** is the round trips (client, coordinator, relay, holder: 2 ms each) and the slowest holder at the speed of a loop written by hand. That is 0.7 ms of a median core for a program's 600,000 bills, and 1 ns a term for a scan.
+
+| ms | Sent | Limit | Typical | Slowest 1%, or longest | Half have the request | Half are done | 90% are | The last is | The median holder took |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| **Alone:** everyday, on one node | 1,572 | 2.2 | 5.7 | 13 | | | | | |
+| A quote, on one holder | 109 | 4.2 | 13 | 30 | 4.0 | | | 5.1 | 1.0 |
+| A program | 25 | 7 | 60 | 75 | 9 | 14 | 24 | 55 | 4.0 |
+| `itemised.cut_prices`: 15 million terms a node | 11 | 22 | 139 | 160 | 11 | 31 | 73 | 123 | 19 |
+| `dearest_days.cap_every_call`: as many | 5 | 22 | 280 | 440 | 11 | 145 | 201 | 269 | 134 |
+| `over_the_bundle.bigger_bundles`: as many | 3 | 22 | 557 | 1,094 | **260** | 406 | 479 | 553 | 144 |
+| **The hour, before the loss:** everyday | 1,541 | 2.2 | 15 | 218 | | | | | |
+| Quotes | 14,467 | 4.2 | 25 | 223 | 12 | | | 14 | 1.4 |
+| Programs, of which 40% were refused | 3,616 | 7 | 798 | 2,328 | 17 | 50 | 345 | 757 | 15 |
+| Larkspur's others, 24% | 317 | 22 | 856 | 3,287 | 44 | 102 | 650 | 1,055 | 25 |
+| The tariffs', 36% | 1,006 | 22 | 992 | 4,739 | 33 | 200 | 768 | 1,526 | 77 |
+
+The hour's waits are of those that were answered; counted as the targets count them, the last three rows have an endless p99. Its phases are from a quarter of the statements, and of those that asked all holders.
+
+| The mean machine, % of its cores | Computing | Messages, timers and the kernel | Waiting for the disk | Stolen | Idle | Threads in line for a core |
+|---|--:|--:|--:|--:|--:|--:|
+| While another node answers alone | 0.1 | 8 | 0 | 4 | 88 | 0.01 |
+| Programs, alone | 4.6 | 7 | 0 | 5 | 84 | 0.06 |
+| `cut_prices`, alone | 11 | 10 | 0 | 7 | 72 | 0.1 |
+| The hour, before the loss | 49 | 25 | 0.1 | 5.5 | 21 | **4.2** |
+| … after it, with the cut-off rack in the mean | 35 | 28 | 0.1 | 6 | 31 | 4.0 |
+
+Those shares are of the whole time, since a machine is sampled only four times a second. Nearly all of a request's work falls before its 90% mark. So up to there a lone program keeps a machine computing for an eighth of the time (5.5 of 2 × 24 ms),
+and it waits for the rest: 9 ms for the request to come, and then for the others.
+
+| In time | Everyday | Quotes | Programs | Others | Tariffs | The longest wait | The longest batch | … until shown |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before the loss | 69% | 82% | 38% | 25% | 32% | 6.8 s | 4.2 s | 119 s |
+| After it | 65% | 73% | 0.7% | 23% | 26% | 44 s | 20 s | 130 s |
+
+All 14 batches were committed and no row was lost. 200 quotes equalled DuckDB's; no other answer was checked. The only error was `53000`. Of 24,382 missing copies 106 were left after 150 s, when the run ended, and the view of health did not answer within 10 s for over a minute.
+
+### Why the last were last
+
+- **Alone, it is the tail, and its cause is the host.** A program's median holder is done after 14 ms and the last after 55. 98 different machines were last in 348 statements. The fifth of the machines from which most was stolen was last in 57% of them,
+  and the slowest fifth by the fixed loop in only 19%. In a third the last had lost more by getting the request late than by working long. A hedge answered in 2 ms once it was sent, so it is sent too late.
+- **Three kinds wait at their coordinator** for 120 to 260 ms before any holder is asked. By reading, that is the pause for a level that is being made.
+- **In the hour, it is a line at the slower half.** The slower three fifths were last in 79%, and the median holder took 15 ms for a program where the last took 810. The mean machine was idle for a fifth of the time.
+- **Much of the work is waste.** A program brought 45 hedges. In the whole run 22% of the runs of shards did without a circuit, a node built 283 circuits and gave up 46 more as too large, and it read 7.8 GB of terms again. 3,480 levels were found not worth making, and 647 were made.
+
+At the limit the hour needs 0.3 of a core from each node: 50 programs of 1.2 ms with their messages, and 14 scans of 15 ms. It took 1.5.
+
+### What follows
+
+1. The machines are busy, so give each less to do: cheaper terms, circuits that outlast a refresh and fit, and no level that is tried again and again.
+2. Under load the tail is a line, so admit less and in one order, and move shards from slow machines.
+3. Alone the tail is a pause. Hedge light work once nine in ten of its siblings are done.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1165 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1166 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -888,6 +888,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1165 are mended
 | [After a recovery or a zone's loss, `whatif.health` can keep counting one missing copy](health_misses_one_copy_after_a_recovery.md) | None. On a starved machine such an audit is still late, until the dead nodes are retired. |
 | [Health was 0 while a temporary table's files lacked copies](health_overlooks_temporary_tables.md) | For each look at health, a node whose sessions have temporary files asks their holders about them. |
 | [The node with a failed disk said that no copy was missing](health_says_whole_on_a_failed_disk.md) |  |
+| [A holder logs a request without its statement's id](holder_logs_a_request_without_its_statement.md) |  |
 | [A client that rested after a pipeline held up a stop](idle_client_after_a_pipeline_holds_up_a_stop.md) |  |
 | [A founding that is interrupted never goes on](interrupted_founding_waits_for_an_operator.md) |  |
 | [A voter whose node stops in the midst of a recovery resumes among the old members, with the new epoch](interrupted_recovery_resumes_as_an_old_member.md) | After such a crash the command must be run again, unless the other voters are a quorum. |

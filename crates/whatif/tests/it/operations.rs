@@ -133,7 +133,9 @@ fn other_nodes_log_a_statement_under_the_same_id() {
     connection.execute("SELECT 1").unwrap();
     let lines: Vec<Value> = service.log().lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
     let id = &lines.iter().find(|line| line["sql"] == sql).unwrap()["span"]["id"];
-    assert!(lines.iter().any(|line| line["message"] == "served a request" && line["span"]["id"] == *id));
+    let served = Vec::from_iter(lines.iter().filter(|line| line["message"] == "served a request"));
+    assert!(served.iter().any(|line| line["span"]["id"] == *id));
+    assert!(served.iter().all(|line| line["span"]["name"] == "statement"), "{served:?}");
 }
 
 #[test]
