@@ -15,7 +15,7 @@
 //!
 //! | Node | Keeps, beside its rows | Module |
 //! |---|---|---|
-//! | stored terms | nothing: they are lent for each call | `node` |
+//! | stored terms | nothing: they are copied in the order that suits their pass, or lent for each call | `leaf`, `node` |
 //! | a side of a join, a window's input | where each row came from | `rows` |
 //! | an aggregate | each source row's group, and counts that let rows be taken out | `groups`, `totals` |
 //! | a window | its order and partitions | `window` |
@@ -38,6 +38,7 @@ mod change;
 mod first;
 mod follow;
 mod groups;
+mod leaf;
 mod link;
 mod marks;
 mod node;

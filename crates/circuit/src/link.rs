@@ -5,20 +5,17 @@
 
 use std::sync::Arc;
 
-use algebra::JoinKind;
+use algebra::{JoinKind, Thresholds};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use exact::{Column, Columns, Type, Vector, lanes};
 use keys::ranks::ABSENT;
-use term_executor::factored::{Codes, Frame, RowSet, Runs, StoredColumn, Table, numbers, rows_with};
+use term_executor::factored::{Codes, Frame, RowSet, Table};
 
 use crate::marks::Marks;
 use crate::node::{Node, Part};
 use crate::pass::Probe;
 use crate::scene::{Scene, View};
 use crate::values::{ascending, bits_of};
-
-/// Partners that stay the same for so many rows on average are kept as runs.
-const RUN_ROWS_MIN: usize = 16;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -42,23 +39,18 @@ pub struct Partners {
 impl Link {
     /// From the partner of each of the source's rows, among so many.
     pub fn new(partners: &[u32], from: &Node, right_rows: usize, scene: &mut Scene) -> Link {
-        let part = |part: &Part| {
-            let own = &partners[part.first as usize..][..part.rows()];
-            if let Some(runs) = Runs::of_codes_if_long(own, RUN_ROWS_MIN) {
-                return Partners { codes: Runs::numbered(runs.ends).into(), rows: Some(runs.codes) };
-            }
-            let used = ascending(lanes::map(own, move |row| row.min(right_rows as u32)).to_vec(), right_rows + 1);
-            if used.last().is_none_or(|last| (*last as usize) < right_rows) && used.len() * 2 > right_rows {
-                return Partners { codes: Codes::Stored(numbers(own).values), rows: None };
-            }
-            let mut code_of = vec![0; right_rows + 1];
-            (0..).zip(&used).for_each(|(code, row)| code_of[*row as usize] = code);
-            let codes = Codes::Stored(numbers(&lanes::take(&code_of, own, code_of[right_rows])).values);
-            let rows = lanes::map(&used, move |row| if row as usize == right_rows { ABSENT } else { row });
-            Partners { codes, rows: Some(rows) }
-        };
+        let thresholds = scene.thresholds();
+        let part = |part: &Part| Partners::new(&partners[part.first as usize..][..part.rows()], right_rows, thresholds);
         let (found, is_total) = (scene.fresh.column(Type::Bool), !partners.contains(&ABSENT));
         Link { found, is_total, has_all_tested: false, parts: from.parts.iter().map(part).collect() }
+    }
+
+    /// The same for a source of one part, whose rows had these numbers in `from`.
+    pub fn sorted(&self, numbers: &[u32], from: &Node, right_rows: usize, thresholds: Thresholds) -> Link {
+        let all = |(own, part): (&Partners, &Part)| own.of(&RowSet::of_ranges(std::iter::once(0..part.rows())));
+        let partners = Vec::from_iter(self.parts.iter().zip(&from.parts).flat_map(|own| all(own).to_vec()));
+        let part = Partners::new(&lanes::take(&partners, numbers, ABSENT), right_rows, thresholds);
+        Link { parts: [part].into(), ..self.clone() }
     }
 
     /// Whether any of these columns comes through it.
@@ -67,19 +59,11 @@ impl Link {
         right.columns.iter().chain([&right.number, &self.found]).any(|column| columns.contains(column))
     }
 
-    /// Gives a whole part of the source those of the columns that come through it.
-    pub fn add_to(&self, frame: &mut Frame, part: usize, seen: (&Probe, View), columns: &Columns, scene: &Scene) {
-        if self.is_read(seen.0, columns, scene) {
-            let Partners { codes, rows } = &self.parts[part];
-            frame.add_dimension(codes.clone(), self.partners(rows.as_deref(), seen, columns, scene));
-        }
-    }
-
-    /// Likewise a copy of some rows of some parts.
-    pub fn add_to_gathered(
+    /// Gives some rows of a part of the source those of the columns that come through it.
+    pub fn add_to(
         &self,
-        table: &mut Table,
-        places: &[(usize, Vec<u32>)],
+        frame: &mut Frame,
+        (part, some): (usize, &RowSet),
         seen: (&Probe, View),
         columns: &Columns,
         scene: &Scene,
@@ -87,7 +71,28 @@ impl Link {
         if !self.is_read(seen.0, columns, scene) {
             return;
         }
-        let rows = Vec::from_iter(places.iter().flat_map(|(part, rows)| self.parts[*part].of(rows)));
+        let Partners { codes, rows } = &self.parts[part];
+        let size = rows.as_ref().map_or(scene.nodes[seen.0.right].rows(), |rows| rows.len());
+        let (codes, rows) = match codes.cut((some, frame.rows), size) {
+            Some((runs, used)) => (runs.into(), Some(self.parts[part].rows_at(used))),
+            None => (codes.clone(), rows.clone()),
+        };
+        frame.add_dimension(codes, self.partners(rows.as_deref(), seen, columns, scene));
+    }
+
+    /// Likewise a copy of some rows of some parts.
+    pub fn add_to_gathered(
+        &self,
+        table: &mut Table,
+        marks: &Marks,
+        seen: (&Probe, View),
+        columns: &Columns,
+        scene: &Scene,
+    ) {
+        if !self.is_read(seen.0, columns, scene) {
+            return;
+        }
+        let rows = marks.read(|part, rows| self.parts[part].of(rows));
         let right_rows = scene.nodes[seen.0.right].rows() as u32;
         if right_rows as usize * 2 < rows.len() {
             let all = Vec::from_iter((0..right_rows).chain((!self.is_total).then_some(ABSENT)));
@@ -128,52 +133,44 @@ impl Link {
     /// Those of some rows. One that they share may come once or several times.
     pub fn partners_of(&self, marks: &Marks) -> Vec<u32> {
         let of_part = |(part, rows): (usize, &RowSet)| match &self.parts[part] {
-            Partners { codes: Codes::Runs(runs), rows: Some(own) } => {
-                lanes::take(own, &runs.touched_by(&rows.strips).codes, ABSENT).to_vec()
-            }
-            partners => partners.of(&rows.rows()),
+            own @ Partners { codes: Codes::Runs(runs), .. } => own.rows_at(runs.touched_by(&rows.strips).codes),
+            own => own.of(rows),
         };
-        marks.parts().flat_map(of_part).collect()
+        marks.read(|part, rows| of_part((part, rows))).to_vec()
     }
 
     /// The rows of a part whose partners are among these of the right side.
     pub fn leading_to(&self, part: usize, partners: &BooleanBuffer) -> RowSet {
         let Partners { codes, rows } = &self.parts[part];
-        let is_among = |row: u32| row != ABSENT && partners.value(row as usize);
-        let by_code = rows.as_ref().map_or_else(|| partners.clone(), |rows| lanes::test(rows, is_among));
-        match codes {
-            Codes::Stored(packed) => rows_with(&StoredColumn::new(Type::Int8, packed.clone()), &by_code),
-            codes => RowSet::of_ranges(codes.runs().expect("they are packed, or runs").ranges(&by_code)),
-        }
+        codes.rows_with(&rows.as_ref().map_or_else(|| partners.clone(), |rows| lanes::take_bits(partners, rows)))
     }
 
     pub fn size_bytes(&self) -> usize {
-        let part = |Partners { codes, rows }: &Partners| {
-            let codes = match codes {
-                Codes::Stored(packed) => packed.parts().1.len(),
-                codes => codes.runs().map_or(0, |runs| 2 * size_of_val(&runs.ends[..])),
-            };
-            codes + rows.as_ref().map_or(0, |rows| size_of_val(&rows[..]))
-        };
+        let part = |Partners { codes, rows }: &Partners| codes.size_bytes() + rows.as_deref().map_or(0, size_of_val);
         self.parts.iter().map(part).sum()
     }
 }
 
 impl Partners {
-    /// Of these rows of the part, which ascend.
-    fn of(&self, places: &[u32]) -> Vec<u32> {
-        let mut run = 0;
-        let codes: Vec<u32> = match &self.codes {
-            Codes::Stored(packed) => packed.take(places).into_iter().map(|code| code as u32).collect(),
-            codes => {
-                let runs = codes.runs().expect("they are packed, or runs");
-                let next = |place: &u32| {
-                    run = runs.run_at(*place as usize, run);
-                    run as u32
-                };
-                places.iter().map(next).collect()
-            }
-        };
-        self.rows.as_ref().map_or_else(|| codes.clone(), |rows| lanes::take(rows, &codes, ABSENT).to_vec())
+    /// From each row's partner among so many.
+    fn new(partners: &[u32], right_rows: usize, thresholds: Thresholds) -> Partners {
+        let used = ascending(lanes::map(partners, move |row| row.min(right_rows as u32)).to_vec(), right_rows + 1);
+        if used.last().is_none_or(|last| (*last as usize) < right_rows) && used.len() * 2 > right_rows {
+            return Partners { codes: Codes::to_keep(partners, true, thresholds), rows: None };
+        }
+        let mut code_of = vec![0; right_rows + 1];
+        (0..).zip(&used).for_each(|(code, row)| code_of[*row as usize] = code);
+        let codes = Codes::to_keep(&lanes::take(&code_of, partners, code_of[right_rows]), true, thresholds);
+        let rows = lanes::map(&used, move |row| if row as usize == right_rows { ABSENT } else { row });
+        Partners { codes, rows: Some(rows) }
+    }
+
+    fn rows_at(&self, codes: ScalarBuffer<u32>) -> ScalarBuffer<u32> {
+        self.rows.as_ref().map_or_else(|| codes.clone(), |rows| lanes::take(rows, &codes, ABSENT))
+    }
+
+    /// Of these rows of the part.
+    fn of(&self, rows: &RowSet) -> ScalarBuffer<u32> {
+        self.rows_at(self.codes.of(&rows.strips))
     }
 }

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use algebra::{JoinKind, Plan, prune, with_parameters};
+use arrow::buffer::ScalarBuffer;
 use exact::{Columns, Expr, Result};
 use term_executor::Inputs;
 use term_executor::factored::{Reached, RowSet, Table};
@@ -19,6 +20,8 @@ use crate::values::{ascending, bits_of};
 
 /// A source of so few rows is run whole sooner than it is searched.
 const SEARCHED_ROWS_MIN: usize = 512;
+/// Rows are scattered if each strip that has any has fewer on average.
+const DENSE_STRIP_ROWS_MIN: usize = 12;
 /// The values of so few changed partners are written into a join's conditions, which mostly leaves little of those.
 const SPELLED_PARTNERS_MAX: usize = 2;
 
@@ -72,9 +75,24 @@ impl Marks {
 
     /// Their numbers, in order.
     pub fn rows(&self, node: &Node) -> Vec<u32> {
-        let of_part =
-            |(part, rows): (usize, &RowSet)| rows.rows().into_iter().map(move |row| row + node.parts[part].first);
-        self.parts().flat_map(of_part).collect()
+        let mut numbers = Vec::with_capacity(self.count());
+        for (part, rows) in self.parts() {
+            let before = numbers.len();
+            numbers.append(&mut rows.rows());
+            numbers[before..].iter_mut().for_each(|row| *row += node.parts[part].first);
+        }
+        numbers
+    }
+
+    /// What `read` finds for those of each part, one after another.
+    pub fn read(&self, read: impl Fn(usize, &RowSet) -> ScalarBuffer<u32>) -> ScalarBuffer<u32> {
+        let mut parts = Vec::from_iter(self.parts().map(|(part, rows)| read(part, rows)));
+        if parts.len() == 1 { parts.remove(0) } else { Vec::from_iter(parts.iter().map(|own| &own[..])).concat().into() }
+    }
+
+    /// Whether they have few neighbours among them.
+    pub fn are_scattered(&self) -> bool {
+        self.count() < self.0.iter().map(|rows| rows.strips.len()).sum::<usize>() * DENSE_STRIP_ROWS_MIN
     }
 
     fn combined(&self, other: &Marks, combine: fn(&RowSet, &RowSet) -> RowSet) -> Marks {

@@ -9,6 +9,7 @@ use term_executor::factored::{RowSet, StoredColumn, Table, numbers};
 use crate::change::Change;
 use crate::first::First;
 use crate::groups::Groups;
+use crate::leaf::Leaf;
 use crate::rows::Rows;
 use crate::units::Units;
 use crate::window::Partitions;
@@ -27,6 +28,8 @@ pub struct Node {
     pub columns: Vec<Column>,
     /// Its rows at the baseline, unless they are stored terms.
     pub table: Option<Table>,
+    /// Or the terms, if they have been sorted.
+    pub leaf: Option<Leaf>,
     /// The name of its rows' numbers.
     pub number: Column,
     /// A table is one part, and so is each segment of terms.
@@ -100,11 +103,19 @@ impl Node {
             inputs,
             columns,
             table: None,
+            leaf: None,
             number: fresh.column(Type::Int8),
             parts,
             kind,
             is_referred_to: false,
         }
+    }
+
+    /// The same terms in the order of this leaf.
+    pub fn sorted(&self, leaf: Leaf, fresh: &mut Fresh) -> Node {
+        let part = Part::new(0, leaf.rows(), RowSet::of_ranges(std::iter::once(0..leaf.rows())));
+        let node = Node::of_parts(self.plan.clone(), vec![part], Kind::Terms, fresh);
+        Node { leaf: Some(leaf), number: self.number, ..node }
     }
 
     /// Only stored terms have none, and a node that reads its input by rows makes them one.
@@ -123,7 +134,7 @@ impl Node {
 
     pub fn size_bytes(&self) -> usize {
         let own = match &self.kind {
-            Kind::Terms | Kind::Plain => 0,
+            Kind::Terms | Kind::Plain => self.leaf.as_ref().map_or(0, Leaf::size_bytes),
             Kind::Rows(rows) => rows.size_bytes(),
             Kind::Groups(groups) => groups.size_bytes(),
             Kind::Window(partitions) => partitions.size_bytes(),
@@ -136,7 +147,7 @@ impl Node {
 }
 
 pub fn packed_bytes(column: &StoredColumn) -> usize {
-    column.values.parts().1.len()
+    column.parts().map(|part| part.size_bytes()).sum()
 }
 
 impl Kind {

@@ -3,23 +3,24 @@
 use std::sync::Arc;
 
 use algebra::{JoinKey, JoinKind, Plan, Source, build, prune};
-use exact::{Code, Column, Columns, Expr, Result, lanes};
-use itertools::Itertools;
+use exact::{Code, Column, Columns, Expr, Result};
 use keys::index::Index;
 use keys::ranks::ABSENT;
 use term_executor::Inputs;
-use term_executor::factored::{Dimension, Frame, RowSet, StoredColumn, Table};
+use term_executor::factored::{Frame, RowSet, Table};
 
+use crate::groups::Numbering;
 use crate::link::Link;
 use crate::marks::Marks;
 use crate::node::{Node, NodeId, PASS_SOURCE, scan, source_of};
-use crate::scene::{Scene, View, computed, number_vector};
+use crate::scene::{Scene, View, computed};
 use crate::tables::joined;
-use crate::values::{ascending, look_up, places_among};
+use crate::values::{ascending, look_up};
 
 /// Marked rows are copied into one table if they are no more than one in so many of a table's, or of stored terms.
 const GATHERED_ONE_IN: usize = 4;
 const GATHERED_TERMS_ONE_IN: usize = 12;
+const GATHERED_TERMS_MAX: usize = 1 << 15;
 /// A right side with so many rows, and so many times those of the left, is first cut down to their partners.
 const SEARCHED_PARTNERS_MIN: usize = 1 << 10;
 const PARTNERS_A_ROW_MIN: usize = 4;
@@ -51,13 +52,6 @@ pub struct Probe {
     /// Whether no two rows there have the same.
     pub is_unique: bool,
     pub link: Option<Link>,
-}
-
-/// A stored number for each row of a pass's source, by part.
-#[derive(Clone)]
-pub struct Numbering {
-    pub name: Column,
-    pub parts: Vec<StoredColumn>,
 }
 
 /// One way to run a pass.
@@ -109,6 +103,11 @@ impl Step {
 impl Pass {
     pub fn links(&self) -> Vec<bool> {
         self.steps.iter().map(|step| step.probe.as_ref().is_some_and(|probe| probe.link.is_some())).collect()
+    }
+
+    /// The nodes that it reads.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.steps.iter().filter_map(|step| Some(step.probe.as_ref()?.right)).chain([self.from])
     }
 
     fn linked(&self, way: Way) -> impl Iterator<Item = (&Probe, &Link)> {
@@ -297,27 +296,32 @@ impl Pass {
 
     fn is_better_gathered(&self, marks: &Marks, scene: &Scene) -> bool {
         let from = &scene.nodes[self.from];
-        marks.count() * if from.table.is_some() { GATHERED_ONE_IN } else { GATHERED_TERMS_ONE_IN } <= from.rows()
+        match from.table {
+            Some(_) => marks.count() * GATHERED_ONE_IN <= from.rows(),
+            // Each part that is run in place has the fixed cost of a frame.
+            None if marks.parts().count() > 1 && marks.count() <= scene.thresholds().shrink(GATHERED_TERMS_MAX) => true,
+            None => marks.count() * GATHERED_TERMS_ONE_IN <= from.rows() && marks.are_scattered(),
+        }
     }
 
     fn in_place(&self, part: usize, rows: &RowSet, way: Way, columns: &Columns, scene: &Scene) -> Result<Frame> {
         let mut frame = scene.frame(self.from, part, way.view, columns)?;
+        if let Some(numbering) = way.numbering.filter(|it| columns.contains(&it.name)) {
+            numbering.add_to(&mut frame, part);
+        }
+        let mut frame = scene.runner.narrowed(frame, rows);
         for (probe, link) in self.linked(way) {
-            link.add_to(&mut frame, part, (probe, way.view), columns, scene);
+            link.add_to(&mut frame, (part, rows), (probe, way.view), columns, scene);
         }
-        if let Some(Numbering { name, parts }) = way.numbering.filter(|it| columns.contains(&it.name)) {
-            frame.add_stored(*name, &parts[part]);
-        }
-        Ok(scene.runner.narrowed(frame, rows))
+        Ok(frame)
     }
 
     fn gathered(&self, marks: &Marks, way: Way, columns: &Columns, scene: &Scene) -> Result<Table> {
         let from = &scene.nodes[self.from];
         let own: Columns =
             from.columns.iter().chain([&from.number]).filter(|it| columns.contains(it)).copied().collect();
-        let places = Vec::from_iter(marks.parts().map(|(part, rows)| (part, rows.rows())));
         let mut table = if from.table.is_some() {
-            scene.some_rows(self.from, way.view, places.first().map_or(&[], |(_, rows)| rows), &own)
+            scene.some_rows(self.from, way.view, &marks.rows(from), &own)
         } else {
             let settled = |(part, rows)| {
                 let frame = scene.runner.narrowed(scene.frame(self.from, part, way.view, &own)?, rows);
@@ -326,16 +330,10 @@ impl Pass {
             marks.copy_of_terms(&own, || Ok(joined(marks.parts().map(settled).collect::<Result<_>>()?, &own)))?
         };
         for (probe, link) in self.linked(way) {
-            link.add_to_gathered(&mut table, &places, (probe, way.view), columns, scene);
+            link.add_to_gathered(&mut table, marks, (probe, way.view), columns, scene);
         }
-        if let Some(Numbering { name, parts }) = way.numbering.filter(|it| columns.contains(&it.name)) {
-            // As a dimension of those that occur, they need not be numbered again.
-            let numbers = marks.parts().flat_map(|(part, rows)| parts[part].values.read_strips(&rows.strips));
-            let numbers = Vec::from_iter(numbers.map(|number| number as u32));
-            let count = lanes::extremes(&numbers).1 as usize + 1;
-            let used = ascending(numbers.iter().copied().dedup().collect(), count);
-            let own = Table { distinct: true, ..Table::flat(used.len(), [(*name, number_vector(&used))]) };
-            table.dimensions.push(Dimension::new(places_among(&used, count)(&numbers).into(), own));
+        if let Some(numbering) = way.numbering.filter(|it| columns.contains(&it.name)) {
+            numbering.add_to_gathered(&mut table, marks);
         }
         table.distinct = false;
         Ok(table)

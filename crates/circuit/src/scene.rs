@@ -216,6 +216,7 @@ impl<'a> Scene<'a> {
     pub fn frame(&self, id: NodeId, part: usize, view: View, columns: &Columns) -> Result<Frame> {
         let node = &self.nodes[id];
         let mut frame = match (&node.table, &node.plan) {
+            _ if let Some(leaf) = &node.leaf => leaf.frame(columns, self.edits(view)),
             (None, Plan::Scan { source, columns: stored }) => {
                 let own = &node.parts[part];
                 let terms = match self.leaf(source)?.get(part) {

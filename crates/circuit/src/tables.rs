@@ -6,7 +6,7 @@ use term_executor::factored::{Dimension, Frame, Runs, Table};
 /// Shorter runs on average are not noted as such.
 const RUN_ROWS_MIN: usize = 8;
 
-fn columns_of(table: &Table) -> Columns {
+pub fn columns_of(table: &Table) -> Columns {
     let nested = table.dimensions.iter().flat_map(|dimension| columns_of(&dimension.table));
     table.columns.iter().map(|(column, _)| *column).chain(nested).collect()
 }

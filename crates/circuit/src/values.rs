@@ -106,6 +106,23 @@ pub fn places_among(numbers: &[u32], count: usize) -> impl Fn(&[u32]) -> Vec<u32
     }
 }
 
+/// Rows in the order of their keys, which are below `count`. Those that tie stay in this order, or in that of their numbers.
+pub fn stably_by(keys: &[u32], count: usize, order: Option<&[u32]>) -> Vec<u32> {
+    let (mut next, mut sorted) = (vec![0_u32; count], vec![0; keys.len()]);
+    keys.iter().for_each(|key| next[*key as usize] += 1);
+    next.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
+    let mut place = |row: u32| {
+        let next = &mut next[keys[row as usize] as usize];
+        sorted[*next as usize] = row;
+        *next += 1;
+    };
+    match order {
+        Some(order) => order.iter().copied().for_each(place),
+        None => (0..keys.len() as u32).for_each(&mut place),
+    }
+    sorted
+}
+
 pub fn bits_of(numbers: &[u32], count: usize) -> BooleanBuffer {
     let mut words = vec![0_u64; count.div_ceil(64)];
     numbers.iter().for_each(|number| words[*number as usize / 64] |= 1 << (number % 64));

@@ -1,8 +1,8 @@
 //! The executor's own forms of rows, for a caller that keeps some between runs.
 
 use algebra::{Plan, SortKey};
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use exact::{Column, Columns, Result, Type, lanes};
+use arrow::buffer::ScalarBuffer;
+use exact::{Column, Columns, Result, Type};
 
 use crate::context::Context;
 use crate::frame::{ByRow, Scan};
@@ -10,9 +10,8 @@ pub use crate::frame::{Codes, Frame};
 use crate::run::{Run, Sink};
 pub use crate::runs::Runs;
 pub use crate::segment::StoredColumn;
-use crate::segment::{BLOCK_ROWS, pack_codes};
+use crate::segment::pack_codes;
 pub use crate::strips::RowSet;
-use crate::strips::{STRIP_ROWS, Strip};
 pub use crate::table::{Dimension, Table};
 use crate::{Computed, Inputs, Limits, Trace, sort};
 
@@ -103,25 +102,6 @@ impl Computed {
 /// Numbers, packed as a column of type `bigint`.
 pub fn numbers(values: &[u32]) -> StoredColumn {
     StoredColumn::new(Type::Int8, pack_codes(values))
-}
-
-/// The rows of such a column whose numbers have their bits set.
-pub fn rows_with(numbers: &StoredColumn, bits: &BooleanBuffer) -> RowSet {
-    let (table, packed) = (lanes::BitTable::new(bits), &numbers.values);
-    let (mut strips, mut codes) = (vec![], vec![]);
-    for (block, start) in packed.blocks().iter().zip((0..).step_by(BLOCK_ROWS)) {
-        let span = (block.max - block.min) as usize + 1;
-        if span <= BLOCK_ROWS * BLOCK_ROWS / 64 && bits.slice(block.min as usize, span).count_set_bits() == 0 {
-            continue;
-        }
-        codes.clear();
-        packed.read_codes_into(start, BLOCK_ROWS.min(packed.len() - start), &mut codes);
-        let found = table.take(&codes);
-        let masks = found.bit_chunks().iter_padded().flat_map(|word| [word as u32, (word >> u32::BITS) as u32]);
-        let own = masks.zip((start as u32..).step_by(STRIP_ROWS)).map(|(mask, start)| Strip { start, mask });
-        strips.extend(own.filter(|strip| strip.mask != 0));
-    }
-    strips.into()
 }
 
 impl Table {

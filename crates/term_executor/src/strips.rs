@@ -66,6 +66,17 @@ impl RowSet {
         strips.into()
     }
 
+    /// Those of so many rows that are in the strips with these numbers, which may repeat.
+    pub fn of_strips(numbers: Vec<i64>, rows: usize) -> RowSet {
+        let count = rows.div_ceil(STRIP_ROWS);
+        let mut words = vec![0_u64; count.div_ceil(64)];
+        // Only a damaged index has others.
+        let numbers = numbers.into_iter().filter_map(|number| usize::try_from(number).ok().filter(|it| *it < count));
+        numbers.for_each(|number| words[number / 64] |= 1 << (number % 64));
+        let chosen = arrow::buffer::BooleanBuffer::new(words.into(), 0, count);
+        RowSet::of_ranges(chosen.set_slices().map(|(first, end)| first * STRIP_ROWS..rows.min(end * STRIP_ROWS)))
+    }
+
     /// Of rows that ascend, and may repeat.
     pub fn of_rows(rows: impl IntoIterator<Item = u32>) -> RowSet {
         let mut strips: Vec<Strip> = vec![];
@@ -81,6 +92,11 @@ impl RowSet {
 
     pub fn rows(&self) -> Vec<u32> {
         rows(&self.strips)
+    }
+
+    /// Its rows, in ranges that are as long as they can be.
+    pub fn ranges(&self) -> Vec<Range<usize>> {
+        ranges(&self.strips)
     }
 
     /// The rows that are in either.

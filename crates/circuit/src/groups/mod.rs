@@ -9,6 +9,7 @@
 //! | few rows are marked | those as they were and as they are, and the difference patches the `totals` |
 //! | many are | all rows, as they are |
 
+mod numbering;
 mod partials;
 
 use algebra::build::only_if;
@@ -19,21 +20,25 @@ use keys::index::Index;
 use keys::integers::Integers;
 use keys::ranks::ABSENT;
 use term_executor::Inputs;
-use term_executor::factored::{Table, numbers, rows_with};
+use term_executor::factored::Table;
 
+pub use self::numbering::Numbering;
 use crate::altered::{Altered, Cause};
 use crate::change::Change;
+use crate::leaf::{Leaf, Sorted};
 use crate::marks::Marks;
-use crate::node::{Node, NodeId, packed_bytes};
-use crate::pass::{Numbering, Pass, Picked, Way};
+use crate::node::{Node, NodeId};
+use crate::pass::{Pass, Picked, Way};
 use crate::scene::{Scene, View};
 use crate::tables::tidied;
 use crate::totals::{Terms, counted};
-use crate::values::{ascending, bits_of, index, index_bytes, look_up, overwritten};
+use crate::values::{ascending, index, index_bytes, look_up, overwritten, stably_by};
 
 /// In rows of a run of all: what a marked row costs in a patch, and a row of a touched group.
 const PATCHED_ROW_COST: f64 = 4.0;
 const TOUCHED_ROW_COST: f64 = 1.6;
+/// In rows of a touched group: what it costs to test whether a row is one.
+const SIEVED_ROW_COST: f64 = 0.1;
 /// A patch that may lose an extreme is taken to cost so much more.
 const EXTREME_COST: f64 = 2.0;
 /// More groups are not looked up by their keys after a run of all rows.
@@ -84,13 +89,13 @@ struct Outcome {
 }
 
 impl Groups {
-    /// `input` is the plan that the passes were cut from.
+    /// `input` is the plan that the passes were cut from. Also gives the nodes of terms that are to take the place of those that it has sorted.
     pub fn build(
         input: Plan,
         (keys, aggregates): (&[Column], &[Measure]),
         passes: Vec<Pass>,
         scene: &mut Scene,
-    ) -> Result<(Table, Groups)> {
+    ) -> Result<(Table, Groups, Vec<(NodeId, Node)>)> {
         let (mut measures, mut counts) = (aggregates.to_vec(), vec![]);
         for (_, Aggregate { fold, argument, ty, .. }) in aggregates {
             let scale = (*fold == Fold::Sum && *ty == Type::Numeric)
@@ -115,41 +120,69 @@ impl Groups {
         let columns = keys.iter().chain(aggregates.iter().map(|(column, _)| column)).copied().collect();
         let index = index(&table, &keys);
         let mut groups = Groups { keys, measures, counts, table, index, passes: vec![], sizes: vec![] };
-        groups.number(passes, scene)?;
+        let sorted = groups.number(passes, scene)?;
         groups.table = tidied(groups.table);
-        Ok((groups.table.project(&columns), groups))
+        Ok((groups.table.project(&columns), groups, sorted))
     }
 
-    /// Numbers the groups in the order of their first rows, so that neighbouring rows add to neighbouring totals.
-    fn number(&mut self, passes: Vec<Pass>, scene: &mut Scene) -> Result<()> {
-        let count = self.table.rows as u32;
+    /// Sorts the terms, and numbers the groups so that neighbouring rows add to neighbouring totals.
+    fn number(&mut self, mut passes: Vec<Pass>, scene: &mut Scene) -> Result<Vec<(NodeId, Node)>> {
+        let (count, thresholds) = (self.table.rows as u32, scene.thresholds());
         let keys = Vec::from_iter(self.keys.iter().map(|key| Expr::from(*key)));
         let (mut order, mut renumbered) = (vec![], vec![ABSENT; count as usize]);
-        self.sizes = vec![0; count as usize + 1];
-        for pass in passes {
+        let (mut found, mut nodes) = (vec![], vec![]);
+        for pass in &passes {
             let find = |table: &Table, names: &[Column]| look_up(&self.index, table, names);
-            let found = if keys.is_empty() { None } else { pass.number_rows((pass.steps.len(), &keys), find, scene)? };
-            let numbering = found.map(|mut groups| {
+            let own = if keys.is_empty() { None } else { pass.number_rows((pass.steps.len(), &keys), find, scene)? };
+            found.push(own.map(|mut groups| {
                 for group in &mut groups {
                     if let Some(new @ &mut ABSENT) = renumbered.get_mut(*group as usize) {
                         *new = order.len() as u32;
                         order.push(*group);
                     }
                     *group = renumbered.get(*group as usize).copied().unwrap_or(count);
-                    self.sizes[*group as usize] += 1;
                 }
-                let parts = scene.nodes[pass.from].parts.iter();
-                let parts = parts.map(|part| numbers(&groups[part.first as usize..][..part.rows()])).collect();
-                Numbering { name: scene.fresh.column(Type::Int8), parts }
+                groups
+            }));
+        }
+        order.extend((0..count).filter(|group| renumbered[*group as usize] == ABSENT));
+
+        // By group, where among the cells of a leaf its rows lie.
+        let mut places = vec![0; count as usize + 1];
+        for at in 0..passes.len() {
+            let (id, groups) = (passes[at].from, found[at].as_deref().map(|groups| (groups, count as usize + 1)));
+            let readers = passes.iter().flat_map(Pass::nodes).chain(scene.nodes.iter().flat_map(|it| it.inputs.clone()));
+            let is_own = readers.filter(|input| *input == id).count() == 1;
+            let sorted = if is_own { Leaf::sort(&passes[at], &self.keys, groups, scene)? } else { None };
+            let Some(Sorted { leaf, numbers, leading }) = sorted else { continue };
+            for probe in passes[at].steps.iter_mut().filter_map(|step| step.probe.as_mut()) {
+                let right_rows = scene.nodes[probe.right].rows();
+                probe.link = probe.link.take().map(|link| link.sorted(&numbers, &scene.nodes[id], right_rows, thresholds));
+            }
+            if let Some(groups) = &mut found[at] {
+                *groups = lanes::take(groups, &numbers, count).to_vec();
+                groups.iter().zip(&leading).for_each(|(group, place)| places[*group as usize] = *place);
+            }
+            nodes.push((id, scene.nodes[id].sorted(leaf, &mut scene.fresh)));
+        }
+        let by_place = stably_by(&places[..count as usize], lanes::extremes(&places).1 as usize + 1, None);
+        (0..).zip(&by_place).for_each(|(new, group)| renumbered[*group as usize] = new);
+        self.table = self.table.take(&lanes::take(&order, &by_place, 0));
+        self.index = index(&self.table, &self.keys);
+
+        self.sizes = vec![0; count as usize + 1];
+        let has_extremes = self.measures.iter().any(|(_, own)| matches!(own.fold, Fold::Min | Fold::Max));
+        for (pass, groups) in passes.into_iter().zip(found) {
+            let from = nodes.iter().find(|(id, _)| *id == pass.from).map_or(&scene.nodes[pass.from], |(_, node)| node);
+            let numbering = groups.map(|groups| {
+                let groups = lanes::take(&renumbered, &groups, count);
+                groups.iter().for_each(|group| self.sizes[*group as usize] += 1);
+                let (name, numbers) = (scene.fresh.column(Type::Int8), (&groups[..], self.sizes.len()));
+                Numbering::new(name, numbers, from, has_extremes, thresholds)
             });
             self.passes.push((pass, numbering));
         }
-        if !order.is_empty() {
-            order.extend((0..count).filter(|group| renumbered[*group as usize] == ABSENT));
-            self.table = self.table.take(&order);
-            self.index = index(&self.table, &self.keys);
-        }
-        Ok(())
+        Ok(nodes)
     }
 
     /// None if its numbers are of no use to this scenario.
@@ -160,8 +193,8 @@ impl Groups {
         let has_extremes = wanted.iter().any(|place| matches!(self.measures[*place].1.fold, Fold::Min | Fold::Max));
         let patch_cost = marked * PATCHED_ROW_COST * if has_extremes { EXTREME_COST } else { 1.0 };
         let touched = self.touched(&runs, patch_cost.min(rows) / TOUCHED_ROW_COST, scene);
-        let Outcome { groups, results, have_rows, new_keys } = if let Some((groups, size)) = touched {
-            if size > runs.iter().map(|run| run.marks.count()).sum() {
+        let Outcome { groups, results, have_rows, new_keys } = if let Some((groups, are_marked)) = touched {
+            if !are_marked {
                 self.mark_all_of(&groups, &mut runs, scene);
             }
             self.anew(groups, runs, &wanted, scene)?
@@ -228,36 +261,27 @@ impl Groups {
         Ok((runs, (0..differ.len()).filter(|place| moves || differ[*place]).collect(), moves))
     }
 
-    /// The groups that marked rows are in and how many rows those and they are, if that is known and at most so many.
-    fn touched(&self, runs: &[Run], size_max: f64, scene: &Scene) -> Option<(Vec<u32>, usize)> {
+    /// The groups that marked rows are in, if those are known and have at most so many rows, and whether all of those are marked.
+    fn touched(&self, runs: &[Run], size_max: f64, scene: &Scene) -> Option<(Vec<u32>, bool)> {
         let marked: usize = runs.iter().map(|run| run.marks.count()).sum();
         (marked as f64 <= size_max && runs.iter().all(|run| run.is_numbered(scene) && !run.pass.has_tail(scene)))
             .then_some(())?;
-        let mut groups = vec![];
-        for (run, numbering) in runs.iter().filter_map(|run| Some((run, run.numbering?))) {
-            for (part, rows) in run.marks.parts() {
-                groups.extend(numbering.parts[part].values.read_strips(&rows.strips).into_iter().map(|it| it as u32));
-            }
-        }
-        let in_none = groups.iter().filter(|group| !self.is_old(**group)).count();
-        groups.dedup();
-        let mut groups = ascending(groups, self.sizes.len());
-        groups.pop_if(|group| !self.is_old(*group));
-        let size = in_none + groups.iter().map(|group| self.sizes[*group as usize] as usize).sum::<usize>();
-        (size as f64 <= size_max).then_some((groups, size))
+        let among = |run: &Run| run.numbering.map_or_else(Vec::new, |numbering| numbering.among(&run.marks));
+        let mut groups = ascending(Vec::from_iter(runs.iter().map(among)).concat(), self.sizes.len());
+        let has_strays = groups.pop_if(|group| !self.is_old(*group)).is_some();
+        let size: usize = groups.iter().map(|group| self.sizes[*group as usize] as usize).sum();
+        let are_all_marked = size == marked && !has_strays;
+        let sieved = runs.iter().filter(|run| !are_all_marked && run.numbering.is_some_and(|it| !it.finds_rows_soon()));
+        let sieved: usize = sieved.map(|run| scene.nodes[run.pass.from].rows()).sum();
+        let size = size + if has_strays { marked } else { 0 };
+        (size as f64 + sieved as f64 * SIEVED_ROW_COST <= size_max).then_some((groups, are_all_marked))
     }
 
-    /// The rows of a source that these groups had at the baseline.
-    fn rows_of(&self, groups: &[u32], numbering: &Numbering) -> Marks {
-        let bits = bits_of(groups, self.sizes.len());
-        numbering.parts.iter().map(|part| rows_with(part, &bits)).collect()
-    }
-
-    /// Also marks those.
+    /// Also marks the rows that these groups had at the baseline.
     fn mark_all_of(&self, groups: &[u32], runs: &mut [Run], scene: &Scene) {
         for run in runs {
             let all = Marks::all(&scene.nodes[run.pass.from]);
-            let own = run.numbering.map(|numbering| self.rows_of(groups, numbering));
+            let own = run.numbering.map(|numbering| numbering.rows_with(groups));
             run.marks = own.map_or_else(|| all.clone(), |own| own.and(&all).or(&run.marks));
         }
     }
@@ -336,8 +360,7 @@ impl Groups {
     }
 
     pub fn size_bytes(&self) -> usize {
-        let numbering = |own: &Numbering| own.parts.iter().map(packed_bytes).sum();
-        let passes = self.passes.iter().map(|(pass, own)| pass.size_bytes() + own.as_ref().map_or(0, numbering));
+        let passes = self.passes.iter().map(|(pass, own)| pass.size_bytes() + own.as_ref().map_or(0, Numbering::size_bytes));
         let counts = (self.measures.len() - self.counts.len()) * self.table.rows * size_of::<i64>();
         passes.sum::<usize>() + counts + size_of_val(&self.sizes[..]) + index_bytes(self.table.rows, self.keys.len())
     }

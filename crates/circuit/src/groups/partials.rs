@@ -56,7 +56,7 @@ impl Groups {
                     }
                     if has_strays {
                         // Rows that came to no group at the baseline now do.
-                        let strays = self.rows_of(&[self.table.rows as u32], numbering).and(&marks);
+                        let strays = numbering.rows_with(&[self.table.rows as u32]).and(&marks);
                         let way = Way { numbering: None, ..way };
                         tables = self.add_up(pass, Picked::Marked(&strays), way, measures, given(scene), scene)?;
                     }

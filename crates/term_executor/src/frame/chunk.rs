@@ -236,7 +236,7 @@ impl<'a> Chunk<'a> {
         let frame = &self.scan.frame;
         frame
             .runs(dimension)
-            .map_or_else(|| frame.read_codes(dimension, &self.strips), |all| self.unfiltered_runs(all).expand())
+            .map_or_else(|| frame.dimensions[dimension].0.of(&self.strips), |all| self.unfiltered_runs(all).expand())
     }
 
     /// The rows in which a condition is true.

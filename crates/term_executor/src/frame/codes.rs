@@ -1,17 +1,24 @@
 //! How a frame's rows find their rows in a dimension.
 
-use arrow::buffer::ScalarBuffer;
-use exact::{Digit, Grain, Mask};
+use algebra::Thresholds;
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use exact::{Digit, Grain, Mask, lanes};
 
 use crate::runs::Runs;
-use crate::segment::{Packed, Unpacked};
-use crate::strips::{self, STRIP_ROWS, Strip};
+use crate::segment::{BLOCK_ROWS, Block, Packed, Stretches, Unpacked, pack_codes};
+use crate::strips::{self, RowSet, STRIP_ROWS, Strip};
+use crate::table::compose;
 use crate::tiles::Tile;
 
 /// So many codes in memory tell how often all of them change.
 const SAMPLED_ROWS: usize = 256;
 /// The runs of strips that have fewer rows left are quicker to find row by row.
 const DENSE_STRIP_ROWS_MIN: usize = 16;
+/// Codes that stay the same for so many rows on average are kept as runs.
+const KEPT_RUN_ROWS_MIN: usize = 16;
+/// Fewer rows are soon read whole, and with fewer values each is in so many strips that an index spares little.
+const INDEXED_ROWS_MIN: usize = 1 << 16;
+const INDEXED_VALUES_MIN: u32 = 256;
 
 /// Cheap to clone.
 #[derive(Clone, Debug)]
@@ -45,6 +52,96 @@ impl From<Runs> for Codes {
 }
 
 impl Codes {
+    /// In the form that is best for many scans. If rows may be sought by them, that will cost in proportion to those that are found.
+    pub fn to_keep(codes: &[u32], are_sought: bool, thresholds: Thresholds) -> Codes {
+        if let Some(runs) = Runs::of_codes_if_long(codes, KEPT_RUN_ROWS_MIN) {
+            return runs.into();
+        }
+        let packed = pack_codes(codes);
+        let is_indexed = are_sought
+            && !packed.finds_values_soon()
+            && codes.len() >= thresholds.shrink(INDEXED_ROWS_MIN)
+            && lanes::extremes(codes).1 >= thresholds.shrink(INDEXED_VALUES_MIN);
+        Codes::Stored(if is_indexed { packed.indexed() } else { packed })
+    }
+
+    /// About how much memory they hold, or may come to.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Codes::Stored(codes) => codes.size_bytes() + Stretches::size_bytes(codes),
+            Codes::Memory(codes) => size_of_val(&codes[..]),
+            Codes::Runs(runs) => 2 * size_of_val(&runs.ends[..]),
+            Codes::Cycle(_) | Codes::Mixed(_) => 0,
+        }
+    }
+
+    /// Those of some rows, unless they are computed.
+    pub fn of(&self, strips: &[Strip]) -> ScalarBuffer<u32> {
+        if let (Codes::Memory(codes), Some(rows)) = (self, strips::one_range(strips)) {
+            return codes.slice(rows.start, rows.len());
+        }
+        let count = strips::count(strips);
+        if let Codes::Memory(codes) = self
+            && count < strips.len() * DENSE_STRIP_ROWS_MIN
+        {
+            return compose(codes, &strips::rows(strips));
+        }
+        let mut codes = vec![0; count + 2 * STRIP_ROWS];
+        self.read(strips, &mut codes, &mut Cursor::default());
+        codes.truncate(count);
+        codes.into()
+    }
+
+    /// The rows whose codes have their bits set. The codes are packed, or runs.
+    pub fn rows_with(&self, bits: &BooleanBuffer) -> RowSet {
+        let packed = match self {
+            Codes::Stored(packed) => packed,
+            codes => {
+                let runs = codes.runs().expect("they are packed, or runs");
+                return RowSet::of_ranges(runs.ranges(&runs.truths(bits)));
+            }
+        };
+        let values = bits.set_slices().map(|(start, end)| start as i64..=end as i64 - 1);
+        let indexed = packed.strips_with(values, packed.len() / STRIP_ROWS / 2);
+        let near = indexed.map(|strips| RowSet::of_strips(strips, packed.len())).unwrap_or_else(|| {
+            let may_have = |(block, _): &(&Block, usize)| {
+                let span = (block.max - block.min) as usize + 1;
+                span > BLOCK_ROWS * BLOCK_ROWS / 64 || bits.slice(block.min as usize, span).count_set_bits() > 0
+            };
+            let blocks = packed.blocks().iter().zip((0..).step_by(BLOCK_ROWS)).filter(may_have);
+            RowSet::of_ranges(blocks.map(|(_, start)| start..packed.len().min(start + BLOCK_ROWS)))
+        });
+        let (table, mut found) = (lanes::BitTable::new(bits), vec![]);
+        let (mut codes, mut unpacked) = ([0; BLOCK_ROWS + STRIP_ROWS], Unpacked::default());
+        // Only the last strip of all may lack rows, and those are its last.
+        for strips in near.strips.chunks(BLOCK_ROWS / STRIP_ROWS) {
+            packed.read_narrow(0, strips, &mut codes, &mut unpacked);
+            let truths = table.take(&codes[..strips::count(strips)]);
+            let masks = truths.bit_chunks().iter_padded().flat_map(|word| [word as u32, (word >> u32::BITS) as u32]);
+            found.extend(masks.zip(strips).map(|(mask, own)| Strip { mask, ..*own }).filter(|own| own.mask != 0));
+        }
+        found.into()
+    }
+
+    /// If some of so many rows use no more than half of a table of this size: runs that give them their places among those that they use,
+    /// and those. Other rows get any.
+    pub fn cut(&self, (rows, all): (&RowSet, usize), size: usize) -> Option<(Runs, ScalarBuffer<u32>)> {
+        let used = match self {
+            Codes::Cycle(_) | Codes::Mixed(_) => None,
+            _ if rows.count == 0 => (all > 0).then(|| Runs::numbered(vec![1].into())),
+            Codes::Runs(runs) => (rows.count * 2 <= all).then(|| runs.touched_by(&rows.strips)),
+            _ if rows.count * 2 <= size => {
+                let (runs, rows) = (Runs::of_codes(&self.of(&rows.strips)), rows.rows());
+                Some(Runs::new(runs.codes, runs.ends.iter().map(|end| rows[*end as usize - 1] + 1).collect()))
+            }
+            _ => None,
+        };
+        let used = used.filter(|used| used.count() * 2 <= size)?;
+        let mut ends = used.ends.to_vec();
+        ends[used.count() - 1] = all as u32;
+        Some((Runs::numbered(ends.into()), used.codes))
+    }
+
     /// The codes, if they are held as runs.
     pub fn runs(&self) -> Option<&Runs> {
         if let Codes::Runs(runs) = self { Some(runs) } else { None }

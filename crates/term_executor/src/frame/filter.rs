@@ -11,7 +11,6 @@ use exact::{Column, Digit, Expr, Function, Value};
 use super::ranges::RangeTest;
 use super::{Codes, Frame, FrameOperator, Plain};
 use crate::context::Context;
-use crate::runs::Runs;
 use crate::strips::{self, RowSet, STRIP_ROWS, Strip};
 use crate::tiles::Tiles;
 
@@ -53,12 +52,8 @@ impl Frame {
             }
             condition => {
                 let may_skip = self.can_filter_first() && !self.reads_neighbours();
-                let indexed = may_skip.then(|| self.indexed_strips(&condition)).flatten().map(|mut strips| {
-                    strips.sort_unstable();
-                    strips.dedup();
-                    let rows = |strip: i64| (strip.max(0) as usize).saturating_mul(STRIP_ROWS).min(self.rows);
-                    let rows =
-                        RowSet::of_ranges(strips.into_iter().map(|strip| rows(strip)..rows(strip.saturating_add(1))));
+                let indexed = may_skip.then(|| self.indexed_strips(&condition)).flatten().map(|strips| {
+                    let rows = RowSet::of_strips(strips, self.rows);
                     context.trace.index_searches += 1;
                     self.skip_others(rows, context);
                 });
@@ -246,31 +241,12 @@ impl Frame {
     /// Leaves large dimensions only the rows that are still used.
     fn cut_dimensions(&mut self, context: &Context) {
         let Some(rows) = self.kept.clone() else { return };
-        for dimension in 0..self.dimensions.len() {
-            let size = self.dimensions[dimension].1.rows;
-            if size >= context.thresholds().shrink(CUT_ROWS_MIN)
-                && let Some(used) = self.used_runs(dimension, &rows).filter(|used| used.count() * 2 <= size)
+        for (codes, table) in &mut self.dimensions {
+            if table.rows >= context.thresholds().shrink(CUT_ROWS_MIN)
+                && let Some((runs, used)) = codes.cut((&rows, self.rows), table.rows)
             {
-                let mut ends = used.ends.to_vec();
-                ends[used.count() - 1] = self.rows as u32;
-                let (codes, table) = &mut self.dimensions[dimension];
-                (*codes, *table) = (Runs::numbered(ends.into()).into(), table.take(&used.codes));
+                (*codes, *table) = (runs.into(), table.take(&used));
             }
-        }
-    }
-
-    /// At least one run, and as few as can be, that give these rows their codes in a dimension. None if they may be many.
-    fn used_runs(&self, dimension: usize, rows: &RowSet) -> Option<Runs> {
-        match &self.dimensions[dimension] {
-            (Codes::Cycle(_) | Codes::Mixed(_), _) => None,
-            _ if rows.count == 0 => (self.rows > 0).then(|| Runs::numbered(vec![1].into())),
-            (Codes::Runs(runs), _) => (rows.count * 2 <= self.rows).then(|| runs.touched_by(&rows.strips)),
-            (_, table) if rows.count * 2 <= table.rows => {
-                let runs = Runs::of_codes(&self.read_codes(dimension, &rows.strips));
-                let rows = strips::rows(&rows.strips);
-                Some(Runs::new(runs.codes, runs.ends.iter().map(|end| rows[*end as usize - 1] + 1).collect()))
-            }
-            _ => None,
         }
     }
 }

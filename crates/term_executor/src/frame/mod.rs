@@ -266,6 +266,11 @@ impl Frame {
         }
     }
 
+    /// Whether a few of its values are found without reading the others.
+    pub fn is_load_ordered(&self, column: Column) -> bool {
+        matches!(self.plain(column), Some(Plain::LoadOrdered(_)))
+    }
+
     /// A dimension's codes, if they are held as runs.
     pub fn runs(&self, dimension: usize) -> Option<&Runs> {
         self.dimensions[dimension].0.runs()

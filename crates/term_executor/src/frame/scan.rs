@@ -6,8 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use algebra::{SortKey, Thresholds};
-use arrow::buffer::ScalarBuffer;
-use exact::{Column, Floats, Result, Vector, lanes};
+use exact::{Column, Floats, Result, Vector};
 
 use super::{ByRow, Chunk, Codes, Frame, FrameOperator, row_vector};
 use crate::Batch;
@@ -15,7 +14,6 @@ use crate::context::Context;
 use crate::segment::BLOCK_ROWS;
 use crate::sort::Ordinals;
 use crate::strips::{self, RowSet, Strip};
-use crate::table::compose;
 
 /// Enough rows to dwarf what each chunk costs, and few enough for several columns to stay in the cache.
 pub(super) const CHUNK_ROWS: usize = 16 * BLOCK_ROWS;
@@ -198,21 +196,6 @@ impl Frame {
             (ByRow::Stored(stored), _) => stored.read_strips(strips),
             (ByRow::Memory(vector), Some(rows)) => vector.slice(rows.start, rows.len()),
             (ByRow::Memory(vector), None) => vector.take(&strips::rows(strips)),
-        }
-    }
-
-    /// Likewise a dimension's codes, unless they are runs or are computed.
-    pub(super) fn read_codes(&self, dimension: usize, strips: &[Strip]) -> ScalarBuffer<u32> {
-        match (&self.dimensions[dimension].0, strips::one_range(strips)) {
-            (Codes::Stored(codes), _) => lanes::map(&codes.read_strips(strips), |code| code as u32),
-            (Codes::Memory(codes), Some(rows)) => codes.slice(rows.start, rows.len()),
-            (Codes::Memory(codes), None) => compose(codes, &strips::rows(strips)),
-            (&Codes::Cycle(count), Some(rows)) => {
-                let codes = Vec::from_iter(0..count).repeat(rows.len() / count as usize + 2);
-                ScalarBuffer::from(codes).slice(rows.start % count as usize, rows.len())
-            }
-            (Codes::Cycle(count), None) => strips::rows(strips).iter().map(|row| row % count).collect(),
-            (Codes::Runs(_) | Codes::Mixed(_), _) => unreachable!("a chunk works those out"),
         }
     }
 }

@@ -12,6 +12,7 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use exact::{Data, Type, Vector, lanes};
 
 use super::packed::{BLOCK_ROWS, Packed, Packer};
+use super::staging::{PendingColumn, Staging};
 use crate::integers::Integers;
 
 /// With so many rows for each value in a column's range, it pays to flag those that occur.
@@ -34,6 +35,13 @@ impl StoredColumn {
     /// Without NULLs, of a type whose values are integers.
     pub fn new(ty: Type, values: Packed) -> StoredColumn {
         StoredColumn { ty, values, valid: None, high: None, places: None }
+    }
+
+    /// None unless the values are made of integers.
+    pub fn of(values: &Vector) -> Option<StoredColumn> {
+        let mut staging = Staging::new(values.ty);
+        staging.push(values);
+        if let PendingColumn::Integers(column) = staging.finish() { Some(column) } else { None }
     }
 
     /// Whether `values` is all that there is to it.

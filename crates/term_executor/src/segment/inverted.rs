@@ -48,6 +48,27 @@ impl Inverted {
 }
 
 impl Packed {
+    /// The same values, of a narrow range, with an index.
+    pub fn indexed(mut self) -> Packed {
+        self.inverted = Some(Inverted::of(&self).into());
+        self
+    }
+
+    /// About how much memory it holds.
+    pub fn size_bytes(&self) -> usize {
+        let index = self.inverted.as_ref().map_or(0, |own| own.starts.size_bytes() + own.entries.size_bytes());
+        self.parts().1.len() + size_of_val(self.blocks()) + index
+    }
+
+    /// Whether it has an index, or zone maps that leave few blocks for a value.
+    pub fn finds_values_soon(&self) -> bool {
+        /// A value is then within the zones of one block in so many.
+        const BLOCKS_A_ZONE_MIN: u128 = 8;
+        let span = |min: i64, max: i64| u128::from(max.abs_diff(min));
+        let zones: u128 = self.blocks().iter().map(|block| span(block.min, block.max)).sum();
+        self.has_index() || zones * BLOCKS_A_ZONE_MIN <= span(self.range().0, self.range().1) * self.blocks().len() as u128
+    }
+
     pub fn has_index(&self) -> bool {
         self.inverted.is_some()
     }

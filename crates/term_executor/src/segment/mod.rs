@@ -28,10 +28,10 @@ pub use encoder::{Encoder, Layout};
 use format::StoredTable;
 pub use load_order::LoadOrdered;
 pub use on_disk::{Piece, TermFile};
-pub use packed::{BLOCK_ROWS, Packed, Slopes, pack_codes};
+pub use packed::{BLOCK_ROWS, Block, Packed, Slopes, pack_codes};
 pub use prefetch::prefetch;
 pub use reading::Unpacked;
-use stretches::Stretches;
+pub use stretches::Stretches;
 
 use crate::frame::{Codes, Frame, Scan};
 use crate::runs::Runs;
