@@ -11,6 +11,7 @@ use exact::{Column, Columns, Type, Vector, lanes};
 use keys::ranks::ABSENT;
 use term_executor::factored::{Codes, Frame, RowSet, Table};
 
+use crate::leaf::Sorted;
 use crate::marks::Marks;
 use crate::node::{Node, Part};
 use crate::pass::Probe;
@@ -45,12 +46,13 @@ impl Link {
         Link { found, is_total, has_all_tested: false, parts: from.parts.iter().map(part).collect() }
     }
 
-    /// The same for a source of one part, whose rows had these numbers in `from`.
-    pub fn sorted(&self, numbers: &[u32], from: &Node, right_rows: usize, thresholds: Thresholds) -> Link {
-        let all = |(own, part): (&Partners, &Part)| own.of(&RowSet::of_ranges(std::iter::once(0..part.rows())));
-        let partners = Vec::from_iter(self.parts.iter().zip(&from.parts).flat_map(|own| all(own).to_vec()));
-        let part = Partners::new(&lanes::take(&partners, numbers, ABSENT), right_rows, thresholds);
-        Link { parts: [part].into(), ..self.clone() }
+    /// The same once its source has been sorted.
+    pub fn sorted(&self, sorted: &Sorted, from: &Node, right_rows: usize, thresholds: Thresholds) -> Link {
+        let mut partners = Vec::with_capacity(from.end());
+        for (own, part) in self.parts.iter().zip(&from.parts) {
+            partners.extend_from_slice(&own.of(&RowSet::of_ranges(std::iter::once(0..part.rows()))));
+        }
+        Link { parts: [Partners::new(&sorted.moved(&partners), right_rows, thresholds)].into(), ..self.clone() }
     }
 
     /// Whether any of these columns comes through it.

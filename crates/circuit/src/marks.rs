@@ -20,6 +20,10 @@ use crate::values::{ascending, bits_of};
 
 /// A source of so few rows is run whole sooner than it is searched.
 const SEARCHED_ROWS_MIN: usize = 512;
+/// In rows of a run of all: what it costs to read a strip, and to miss the cache for one that begins further from the last.
+const STRIP_COST: usize = 12;
+const GAP_COST: usize = 24;
+const NEAR_ROWS_MAX: u32 = 64;
 /// Rows are scattered if each strip that has any has fewer on average.
 const DENSE_STRIP_ROWS_MIN: usize = 12;
 /// The values of so few changed partners are written into a join's conditions, which mostly leaves little of those.
@@ -47,11 +51,22 @@ impl Marks {
     /// Some strips from all over it.
     pub fn sample(node: &Node) -> Marks {
         const STRIPS: usize = 32;
-        let of_part = |part: &Part| {
-            let every = (part.live.strips.len() * node.parts.len()).div_ceil(STRIPS).max(1);
-            RowSet::from(Vec::from_iter(part.live.strips.iter().copied().step_by(every)))
+        let strips: usize = node.parts.iter().map(|part| part.live.strips.len()).sum();
+        Marks::all(node).one_in(strips.div_ceil(STRIPS).max(1))
+    }
+
+    /// Those of one strip in so many.
+    pub fn one_in(&self, every: usize) -> Marks {
+        self.0.iter().map(|rows| Vec::from_iter(rows.strips.iter().copied().step_by(every)).into()).collect()
+    }
+
+    /// To run them, in rows of a run of all.
+    pub fn cost(&self) -> f64 {
+        let of_part = |(_, rows): (usize, &RowSet)| {
+            let gaps = rows.strips.windows(2).filter(|pair| pair[1].start - pair[0].start > NEAR_ROWS_MAX).count();
+            (rows.strips.len() * STRIP_COST + gaps * GAP_COST).max(rows.count)
         };
-        node.parts.iter().map(of_part).collect()
+        self.parts().map(of_part).sum::<usize>() as f64
     }
 
     /// From numbers that ascend.
@@ -59,7 +74,7 @@ impl Marks {
         let part = |part: &Part| {
             let count = rows.partition_point(|row| ((row - part.first) as usize) < part.rows());
             let own = rows.split_off(..count).expect("it has so many");
-            RowSet::of_rows(own.iter().map(|row| row - part.first))
+            RowSet::of_numbers(own, part.first)
         };
         node.parts.iter().map(part).collect()
     }
@@ -87,7 +102,11 @@ impl Marks {
     /// What `read` finds for those of each part, one after another.
     pub fn read(&self, read: impl Fn(usize, &RowSet) -> ScalarBuffer<u32>) -> ScalarBuffer<u32> {
         let mut parts = Vec::from_iter(self.parts().map(|(part, rows)| read(part, rows)));
-        if parts.len() == 1 { parts.remove(0) } else { Vec::from_iter(parts.iter().map(|own| &own[..])).concat().into() }
+        if parts.len() == 1 {
+            parts.remove(0)
+        } else {
+            Vec::from_iter(parts.iter().map(|own| &own[..])).concat().into()
+        }
     }
 
     /// Whether they have few neighbours among them.
@@ -131,9 +150,10 @@ impl Pass {
     /// With those that are gone. All, once they prove to be more than this share.
     pub fn marks(&self, altered: &Altered, share_max: f64, scene: &mut Scene) -> Result<Marks> {
         let from = &scene.nodes[self.from];
+        let rows_max = from.rows() as f64 * share_max;
         let is_unsearched = |cause: &Cause| match cause {
             Cause::Unknown | Cause::Holds(_, Expr::Literal(exact::Value::Bool(true), _)) => true,
-            Cause::Source => false,
+            Cause::Source => scene.change(self.from).is_some_and(|it| it.rows.len() as f64 > rows_max),
             _ => from.rows() < scene.thresholds().shrink(SEARCHED_ROWS_MIN),
         };
         if altered.causes.iter().any(is_unsearched) {
@@ -151,7 +171,7 @@ impl Pass {
                 Err(error) if error.code.may_depend_on_rows() => return Ok(Marks::all(from)),
                 own => marks.or(&own?),
             };
-            if marks.count() as f64 > from.rows() as f64 * share_max {
+            if marks.count() as f64 > rows_max {
                 return Ok(Marks::all(from));
             }
         }

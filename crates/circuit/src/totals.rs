@@ -10,7 +10,8 @@
 
 use algebra::build::{choose, is_true, not};
 use arrow::buffer::BooleanBuffer;
-use exact::{Accumulator, Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
+use exact::{Accumulator, Aggregate, Column, Data, Expr, Fold, Function, Result, Type, Value, Vector, lanes};
+use keys::integers;
 
 use crate::values::differing;
 
@@ -47,7 +48,21 @@ impl Terms {
         expr.evaluate(self.before.len, &|column| [&self.before, &self.removed, &self.added][column.id as usize].clone())
     }
 
+    /// Whether [`Terms::sum`] is the aggregate's result in all groups, whatever other values they have.
+    pub fn is_plain_sum(&self, aggregate: &Aggregate) -> bool {
+        let is_fixed = aggregate.fold == Fold::Sum && aggregate.ty.is_number() && aggregate.ty != Type::Numeric;
+        aggregate.fold == Fold::Count || (is_fixed && self.added.validity().is_none())
+    }
+
     pub fn sum(&self) -> Result<Vector> {
+        let limit = integers::limit(self.before.ty).unwrap_or(0) / 3;
+        if let [Some(before), Some(removed), Some(added)] = [&self.before, &self.removed, &self.added].map(|own| {
+            let Vector { data: Data::Narrow { values, min, max }, nulls: None, .. } = own else { return None };
+            (-limit <= *min && *max <= limit).then_some(values)
+        }) {
+            let sums = lanes::map_pairs(&lanes::map_pairs(before, removed, |a, b| a - b), added, |a, b| a + b);
+            return Ok(Vector::narrow(sums, self.before.ty, None));
+        }
         let [before, removed, added] = self.names().map(or_zero);
         let sum = call(Function::Add, [call(Function::Subtract, [before?, removed?])?, added?])?;
         self.evaluate(&sum.cast(self.before.ty)?)

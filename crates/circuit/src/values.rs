@@ -77,10 +77,17 @@ pub fn overwritten(base: &Vector, rows: &[u32], values: &Vector) -> Vector {
     Vector::concat(&[base.clone(), values.clone()], base.ty).take(&places)
 }
 
+/// Whether each is greater than the one before.
+pub fn ascend(numbers: &[u32]) -> bool {
+    const TESTED_AT_ONCE: usize = 256;
+    let mut pairs = numbers.chunks(TESTED_AT_ONCE).zip(numbers.get(1..).unwrap_or_default().chunks(TESTED_AT_ONCE));
+    pairs.all(|(own, next)| own.iter().zip(next).fold(true, |all, (own, next)| all & (own < next)))
+}
+
 /// Each of some numbers below `count`, once and in order.
 pub fn ascending(mut numbers: Vec<u32>, count: usize) -> Vec<u32> {
     const BITS_A_NUMBER_MAX: usize = 512;
-    if numbers.is_sorted_by(|a, b| a < b) {
+    if ascend(&numbers) {
         return numbers;
     }
     if count <= numbers.len() * BITS_A_NUMBER_MAX {
@@ -106,24 +113,14 @@ pub fn places_among(numbers: &[u32], count: usize) -> impl Fn(&[u32]) -> Vec<u32
     }
 }
 
-/// Rows in the order of their keys, which are below `count`. Those that tie stay in this order, or in that of their numbers.
-pub fn stably_by(keys: &[u32], count: usize, order: Option<&[u32]>) -> Vec<u32> {
-    let (mut next, mut sorted) = (vec![0_u32; count], vec![0; keys.len()]);
-    keys.iter().for_each(|key| next[*key as usize] += 1);
-    next.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
-    let mut place = |row: u32| {
-        let next = &mut next[keys[row as usize] as usize];
-        sorted[*next as usize] = row;
-        *next += 1;
-    };
-    match order {
-        Some(order) => order.iter().copied().for_each(place),
-        None => (0..keys.len() as u32).for_each(&mut place),
-    }
-    sorted
-}
-
 pub fn bits_of(numbers: &[u32], count: usize) -> BooleanBuffer {
+    /// To set a bit must wait for the last that was set in its word, and to write a byte need not. But those take longer to clear.
+    const BYTES_A_NUMBER_MAX: usize = 32;
+    if count <= numbers.len() * BYTES_A_NUMBER_MAX {
+        let mut bytes = vec![false; count];
+        numbers.iter().for_each(|number| bytes[*number as usize] = true);
+        return lanes::test(&bytes, |is_set| is_set);
+    }
     let mut words = vec![0_u64; count.div_ceil(64)];
     numbers.iter().for_each(|number| words[*number as usize / 64] |= 1 << (number % 64));
     BooleanBuffer::new(words.into(), 0, count)

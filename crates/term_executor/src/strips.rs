@@ -90,6 +90,20 @@ impl RowSet {
         strips.into()
     }
 
+    /// Likewise of rows that have numbers from `first` on.
+    pub fn of_numbers(numbers: &[u32], first: u32) -> RowSet {
+        let (Some(least), Some(most)) = (numbers.first(), numbers.last()) else { return RowSet::default() };
+        let start = (least - first) / u32::BITS * u32::BITS;
+        let span = (most - first - start) as usize + 1;
+        if span > numbers.len() * STRIP_ROWS {
+            return RowSet::of_rows(numbers.iter().map(|number| number - first));
+        }
+        let bits = exact::lanes::set_only(&exact::lanes::map(numbers, move |number| number - first - start), span);
+        let masks = bits.bit_chunks().iter_padded().flat_map(|word| [word as u32, (word >> u32::BITS) as u32]);
+        let strips = masks.zip((start..).step_by(STRIP_ROWS)).map(|(mask, start)| Strip { start, mask });
+        Vec::from_iter(strips.filter(|strip| strip.mask != 0)).into()
+    }
+
     pub fn rows(&self) -> Vec<u32> {
         rows(&self.strips)
     }
@@ -213,6 +227,10 @@ pub fn one_range(strips: &[Strip]) -> Option<Range<usize>> {
 pub fn rows(strips: &[Strip]) -> Vec<u32> {
     let mut rows = Vec::with_capacity(count(strips));
     for &Strip { start, mut mask } in strips {
+        if mask == u32::MAX {
+            rows.extend(start..start + u32::BITS);
+            continue;
+        }
         while mask != 0 {
             rows.push(start + mask.trailing_zeros());
             mask &= mask - 1;

@@ -12,10 +12,12 @@
 mod numbering;
 mod partials;
 
+use std::cell::OnceCell;
+
 use algebra::build::only_if;
 use algebra::{JoinKind, Plan};
 use arrow::buffer::BooleanBuffer;
-use exact::{Aggregate, Column, Columns, Expr, Fold, Function, Result, Type, Value, Vector, lanes};
+use exact::{Aggregate, Column, Columns, Error, Expr, Fold, Function, Result, Type, Value, Vector, lanes};
 use keys::index::Index;
 use keys::integers::Integers;
 use keys::ranks::ABSENT;
@@ -23,28 +25,34 @@ use term_executor::Inputs;
 use term_executor::factored::Table;
 
 pub use self::numbering::Numbering;
+use self::partials::Partials;
 use crate::altered::{Altered, Cause};
 use crate::change::Change;
-use crate::leaf::{Leaf, Sorted};
+use crate::leaf::Leaf;
 use crate::marks::Marks;
 use crate::node::{Node, NodeId};
 use crate::pass::{Pass, Picked, Way};
 use crate::scene::{Scene, View};
 use crate::tables::tidied;
 use crate::totals::{Terms, counted};
-use crate::values::{ascending, index, index_bytes, look_up, overwritten, stably_by};
+use crate::values::{ascending, index, index_bytes, look_up, overwritten};
 
-/// In rows of a run of all: what a marked row costs in a patch, and a row of a touched group.
-const PATCHED_ROW_COST: f64 = 4.0;
+/// In rows of a run of all: what it costs to test whether a row is in a touched group, to make a group anew, and to patch one.
+const SIEVED_ROW_COST: f64 = 0.2;
+const MADE_GROUP_COST: f64 = 2.0;
+const PATCHED_GROUP_COST: f64 = 6.0;
+/// Rows that are marked for their groups' sake are mostly scattered.
 const TOUCHED_ROW_COST: f64 = 1.6;
-/// In rows of a touched group: what it costs to test whether a row is one.
-const SIEVED_ROW_COST: f64 = 0.1;
 /// A patch that may lose an extreme is taken to cost so much more.
 const EXTREME_COST: f64 = 2.0;
+/// Whether the touched groups are too large is first tried on one marked row in so many.
+const TRIED_ONE_IN: usize = 16;
 /// More groups are not looked up by their keys after a run of all rows.
 const LOOKED_UP_GROUPS_MAX: usize = 1 << 14;
 
 type Measure = (Column, Aggregate);
+/// Nodes of terms, each of which is to take the place of one that has been sorted.
+type SortedNodes = Vec<(NodeId, Node)>;
 
 pub struct Groups {
     keys: Vec<Column>,
@@ -89,13 +97,13 @@ struct Outcome {
 }
 
 impl Groups {
-    /// `input` is the plan that the passes were cut from. Also gives the nodes of terms that are to take the place of those that it has sorted.
+    /// `input` is the plan that the passes were cut from.
     pub fn build(
         input: Plan,
         (keys, aggregates): (&[Column], &[Measure]),
         passes: Vec<Pass>,
         scene: &mut Scene,
-    ) -> Result<(Table, Groups, Vec<(NodeId, Node)>)> {
+    ) -> Result<(Table, Groups, SortedNodes)> {
         let (mut measures, mut counts) = (aggregates.to_vec(), vec![]);
         for (_, Aggregate { fold, argument, ty, .. }) in aggregates {
             let scale = (*fold == Fold::Sum && *ty == Type::Numeric)
@@ -126,7 +134,7 @@ impl Groups {
     }
 
     /// Sorts the terms, and numbers the groups so that neighbouring rows add to neighbouring totals.
-    fn number(&mut self, mut passes: Vec<Pass>, scene: &mut Scene) -> Result<Vec<(NodeId, Node)>> {
+    fn number(&mut self, mut passes: Vec<Pass>, scene: &mut Scene) -> Result<SortedNodes> {
         let (count, thresholds) = (self.table.rows as u32, scene.thresholds());
         let keys = Vec::from_iter(self.keys.iter().map(|key| Expr::from(*key)));
         let (mut order, mut renumbered) = (vec![], vec![ABSENT; count as usize]);
@@ -151,21 +159,26 @@ impl Groups {
         let mut places = vec![0; count as usize + 1];
         for at in 0..passes.len() {
             let (id, groups) = (passes[at].from, found[at].as_deref().map(|groups| (groups, count as usize + 1)));
-            let readers = passes.iter().flat_map(Pass::nodes).chain(scene.nodes.iter().flat_map(|it| it.inputs.clone()));
+            let readers =
+                passes.iter().flat_map(Pass::nodes).chain(scene.nodes.iter().flat_map(|it| it.inputs.clone()));
             let is_own = readers.filter(|input| *input == id).count() == 1;
             let sorted = if is_own { Leaf::sort(&passes[at], &self.keys, groups, scene)? } else { None };
-            let Some(Sorted { leaf, numbers, leading }) = sorted else { continue };
+            let Some(sorted) = sorted else { continue };
             for probe in passes[at].steps.iter_mut().filter_map(|step| step.probe.as_mut()) {
                 let right_rows = scene.nodes[probe.right].rows();
-                probe.link = probe.link.take().map(|link| link.sorted(&numbers, &scene.nodes[id], right_rows, thresholds));
+                probe.link =
+                    probe.link.take().map(|link| link.sorted(&sorted, &scene.nodes[id], right_rows, thresholds));
             }
             if let Some(groups) = &mut found[at] {
-                *groups = lanes::take(groups, &numbers, count).to_vec();
-                groups.iter().zip(&leading).for_each(|(group, place)| places[*group as usize] = *place);
+                *groups = sorted.moved(groups).into();
+                for run in 1..sorted.leading.count() {
+                    groups[sorted.leading.rows_of(run)].iter().for_each(|group| places[*group as usize] = run as u32);
+                }
             }
-            nodes.push((id, scene.nodes[id].sorted(leaf, &mut scene.fresh)));
+            nodes.push((id, scene.nodes[id].sorted(sorted.leaf, &mut scene.fresh)));
         }
-        let by_place = stably_by(&places[..count as usize], lanes::extremes(&places).1 as usize + 1, None);
+        let mut by_place = Vec::from_iter(0..count);
+        by_place.sort_by_key(|group| places[*group as usize]);
         (0..).zip(&by_place).for_each(|(new, group)| renumbered[*group as usize] = new);
         self.table = self.table.take(&lanes::take(&order, &by_place, 0));
         self.index = index(&self.table, &self.keys);
@@ -188,17 +201,19 @@ impl Groups {
     /// None if its numbers are of no use to this scenario.
     pub fn patch(&self, node: &Node, scene: &mut Scene) -> Result<Option<Change>> {
         let (mut runs, wanted, moves) = self.runs(scene)?;
-        let rows = runs.iter().map(|run| scene.nodes[run.pass.from].rows()).sum::<usize>() as f64;
-        let marked: f64 = runs.iter().map(|run| run.marks.count() as f64 * run.share(scene)).sum();
+        let (count, sum) = (self.table.rows as f64, |of: &dyn Fn(&Run) -> f64| runs.iter().map(of).sum::<f64>());
+        let all_cost = sum(&|run| scene.nodes[run.pass.from].rows() as f64) + count * MADE_GROUP_COST;
         let has_extremes = wanted.iter().any(|place| matches!(self.measures[*place].1.fold, Fold::Min | Fold::Max));
-        let patch_cost = marked * PATCHED_ROW_COST * if has_extremes { EXTREME_COST } else { 1.0 };
-        let touched = self.touched(&runs, patch_cost.min(rows) / TOUCHED_ROW_COST, scene);
+        let patch_cost = 2.0 * sum(&|run| run.marks.cost() * run.share(scene))
+            + count.min(sum(&|run| run.marks.count() as f64)) * PATCHED_GROUP_COST;
+        let patch_cost = patch_cost * if has_extremes { EXTREME_COST } else { 1.0 };
+        let touched = self.touched(&runs, patch_cost.min(all_cost) / TOUCHED_ROW_COST, scene);
         let Outcome { groups, results, have_rows, new_keys } = if let Some((groups, are_marked)) = touched {
             if !are_marked {
                 self.mark_all_of(&groups, &mut runs, scene);
             }
             self.anew(groups, runs, &wanted, scene)?
-        } else if patch_cost <= rows {
+        } else if patch_cost <= all_cost {
             self.patched(runs, &wanted, moves, scene)?
         } else {
             if !runs.iter().all(|run| run.is_numbered(scene))
@@ -266,15 +281,21 @@ impl Groups {
         let marked: usize = runs.iter().map(|run| run.marks.count()).sum();
         (marked as f64 <= size_max && runs.iter().all(|run| run.is_numbered(scene) && !run.pass.has_tail(scene)))
             .then_some(())?;
+        let size_of = |groups: &[u32]| -> usize {
+            groups.iter().filter(|it| self.is_old(**it)).map(|group| self.sizes[*group as usize] as usize).sum()
+        };
+        let tried = |run: &Run| run.numbering.map_or(0, |own| size_of(&own.among(&run.marks.one_in(TRIED_ONE_IN))));
+        runs.iter().all(|run| tried(run) as f64 <= size_max).then_some(())?;
         let among = |run: &Run| run.numbering.map_or_else(Vec::new, |numbering| numbering.among(&run.marks));
         let mut groups = ascending(Vec::from_iter(runs.iter().map(among)).concat(), self.sizes.len());
         let has_strays = groups.pop_if(|group| !self.is_old(*group)).is_some();
-        let size: usize = groups.iter().map(|group| self.sizes[*group as usize] as usize).sum();
+        let size = size_of(&groups);
         let are_all_marked = size == marked && !has_strays;
         let sieved = runs.iter().filter(|run| !are_all_marked && run.numbering.is_some_and(|it| !it.finds_rows_soon()));
         let sieved: usize = sieved.map(|run| scene.nodes[run.pass.from].rows()).sum();
         let size = size + if has_strays { marked } else { 0 };
-        (size as f64 + sieved as f64 * SIEVED_ROW_COST <= size_max).then_some((groups, are_all_marked))
+        (size as f64 + sieved as f64 * SIEVED_ROW_COST / TOUCHED_ROW_COST <= size_max)
+            .then_some((groups, are_all_marked))
     }
 
     /// Also marks the rows that these groups had at the baseline.
@@ -311,7 +332,7 @@ impl Groups {
         measures.dedup();
         let (added, new_keys) = self.partials(&runs, &measures, View::After, scene)?;
         let (removed, all) = (self.partials(&runs, &measures, View::Before, scene)?.0, self.table.rows + new_keys.rows);
-        let groups = ascending(added.groups().chain(removed.groups()).collect(), all);
+        let groups = Partials::groups([&added, &removed], all);
         let (added, removed) = (added.among(&groups, all), removed.among(&groups, all));
 
         let old = &groups[..groups.partition_point(|group| self.is_old(*group))];
@@ -327,18 +348,18 @@ impl Groups {
             let (removed, added) = (removed.merged(measure, groups.len())?, added.merged(measure, groups.len())?);
             Ok(Terms { before, removed, added })
         };
-        let all_terms = measures.iter().map(terms).collect::<Result<Vec<_>>>()?;
-        let terms = |place: usize| &all_terms[measures.binary_search(&place).expect("it was computed")];
+        let made = Vec::from_iter(self.measures.iter().map(|_| OnceCell::<Result<Terms>>::new()));
+        let terms = |place: usize| made[place].get_or_init(|| terms(&place)).as_ref().map_err(Error::clone);
         let (mut results, mut unsure, mut doubted) = (vec![], BooleanBuffer::new_unset(groups.len()), vec![]);
         for (at, &place) in wanted.iter().enumerate() {
             let (aggregate, Counts { values, longest }) = (&self.measures[place].1, &self.counts[place]);
-            if aggregate.fold == Fold::Count {
-                results.push(terms(place).sum()?);
+            if terms(place)?.is_plain_sum(aggregate) {
+                results.push(terms(place)?.sum()?);
                 continue;
             }
-            let (values, mut own) = terms(place).result(aggregate, &terms(*values).have_others()?)?;
+            let (values, mut own) = terms(place)?.result(aggregate, &terms(*values)?.have_others()?)?;
             if let Some((most, count)) = longest.as_ref().filter(|_| own.count_set_bits() > 0) {
-                own = &own & &!&(&terms(*count).have_others()? & &terms(place).showed(most)?);
+                own = &own & &!&(&terms(*count)?.have_others()? & &terms(place)?.showed(most)?);
             }
             doubted.extend((own.count_set_bits() > 0).then_some(at));
             unsure = &unsure | &own;
@@ -353,14 +374,15 @@ impl Groups {
                 results[at] = overwritten(&results[at], &places, &values.slice(0, places.len()));
             }
         }
-        let counts = moves.then(|| terms(rows).sum()).transpose()?.and_then(|counts| Integers::of(&counts));
+        let counts = moves.then(|| terms(rows)?.sum()).transpose()?.and_then(|counts| Integers::of(&counts));
         let have_rows =
             counts.map_or_else(|| BooleanBuffer::new_set(groups.len()), |it| lanes::test(&it.values, |rows| rows > 0));
         Ok(Outcome { groups, results, have_rows, new_keys })
     }
 
     pub fn size_bytes(&self) -> usize {
-        let passes = self.passes.iter().map(|(pass, own)| pass.size_bytes() + own.as_ref().map_or(0, Numbering::size_bytes));
+        let passes =
+            self.passes.iter().map(|(pass, own)| pass.size_bytes() + own.as_ref().map_or(0, Numbering::size_bytes));
         let counts = (self.measures.len() - self.counts.len()) * self.table.rows * size_of::<i64>();
         passes.sum::<usize>() + counts + size_of_val(&self.sizes[..]) + index_bytes(self.table.rows, self.keys.len())
     }

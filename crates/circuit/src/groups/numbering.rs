@@ -28,7 +28,8 @@ impl Numbering {
         are_sought: bool,
         thresholds: Thresholds,
     ) -> Numbering {
-        let codes = |part: &Part| Codes::to_keep(&numbers[part.first as usize..][..part.rows()], are_sought, thresholds);
+        let codes =
+            |part: &Part| Codes::to_keep(&numbers[part.first as usize..][..part.rows()], are_sought, thresholds);
         let parts = Vec::from_iter(from.parts.iter().map(codes));
         let has_runs = parts.iter().any(|codes| codes.runs().is_some());
         Numbering { name, parts, count, all: has_runs.then(|| table_of(name, &Vec::from_iter(0..count as u32))) }

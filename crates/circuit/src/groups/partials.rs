@@ -1,8 +1,11 @@
 //! What the marked rows add up to, group by group.
 
+use std::cell::LazyCell;
+
 use algebra::{Plan, with_parameters};
 use arrow::buffer::BooleanBuffer;
 use exact::{Accumulator, Aggregate, Columns, Expr, Result, Vector, lanes};
+use itertools::Itertools;
 use keys::numbering::Keys;
 use keys::ranks::ABSENT;
 use term_executor::Inputs;
@@ -12,7 +15,7 @@ use super::{Groups, Measure, Run};
 use crate::pass::{Pass, Picked, Way};
 use crate::scene::{Scene, View};
 use crate::tables::joined;
-use crate::values::{bits_of, look_up, places_among};
+use crate::values::{ascending, bits_of, look_up, places_among};
 
 /// Partial results, and the group of each. New groups have numbers after the baseline's.
 #[derive(Default)]
@@ -47,7 +50,7 @@ impl Groups {
                     for table in tables.drain(..) {
                         let groups = table.numbers(numbering.name);
                         if self.is_old(lanes::extremes(&groups).1) {
-                            numbered.0.push((table, groups.to_vec()));
+                            numbered.0.push((table, groups.into()));
                             continue;
                         }
                         let rows = lanes::set_places(&lanes::test(&groups, |group| self.is_old(group)));
@@ -121,8 +124,10 @@ impl Groups {
 }
 
 impl Partials {
-    pub fn groups(&self) -> impl Iterator<Item = u32> {
-        self.0.iter().flat_map(|(_, groups)| groups).copied()
+    /// Those of so many groups that any of these have, in order.
+    pub fn groups(all: [&Partials; 2], count: usize) -> Vec<u32> {
+        let lists = all.iter().flat_map(|own| &own.0).map(|(_, groups)| &groups[..]).dedup();
+        ascending(Vec::from_iter(lists).concat(), count)
     }
 
     /// Only those of these groups, which ascend and are among so many, and by their places there.
@@ -130,8 +135,11 @@ impl Partials {
         if groups.len() == count {
             return self;
         }
-        let places = places_among(groups, count);
+        let places = LazyCell::new(|| places_among(groups, count));
         let part = |(table, own): (Table, Vec<u32>)| {
+            if own == groups {
+                return (table, (0..own.len() as u32).collect());
+            }
             let own = places(&own);
             if !own.contains(&ABSENT) {
                 return (table, own);

@@ -91,8 +91,8 @@ fn add<const N: usize, const RAISES: bool>(
     groups: &[u32],
 ) {
     let is_copied = by_group.len() <= COPIED_GROUPS * N && groups.len() > COPIED_GROUPS;
-    if !RAISES && (N == 1 || (N == 2 && !is_copied)) {
-        return add_each_word::<N>(by_group.as_chunks_mut().0, std::array::from_fn(|at| words[at].0), groups);
+    if !RAISES && N == 1 {
+        return add_words(by_group, words[0].0, groups);
     }
     by_row.resize(by_row.len().max(groups.len() * N), 0);
     let by_row = &mut by_row.as_chunks_mut::<N>().0[..groups.len()];
@@ -108,14 +108,25 @@ fn add<const N: usize, const RAISES: bool>(
 
 /// A core hands a word from a store to the next load far sooner than a vector, so this is never compiled for those.
 #[inline(never)]
-fn add_each_word<const N: usize>(by_group: &mut [[i64; N]], words: [&[f64]; N], groups: &[u32]) {
-    let words = words.map(|own| &own[..groups.len()]);
-    for (row, group) in groups.iter().enumerate() {
-        for (own, words) in by_group[*group as usize].iter_mut().zip(words) {
-            // SAFETY: it is a reference, and there is a word for each row.
-            unsafe { std::ptr::write_volatile(own, own.wrapping_add_unsigned(words.get_unchecked(row).to_bits())) };
-        }
+fn add_words(by_group: &mut [i64], words: &[f64], groups: &[u32]) {
+    let mut add = |group: u32, word: &f64| {
+        let own = &mut by_group[group as usize];
+        // SAFETY: it is a reference.
+        unsafe { std::ptr::write_volatile(own, own.wrapping_add_unsigned(word.to_bits())) };
+    };
+    let (batches, rest) = groups.as_chunks::<PARTS>();
+    for (groups, words) in batches.iter().zip(words.as_chunks::<PARTS>().0) {
+        read_first(|at| &groups[at]).into_iter().zip(words).for_each(|(group, word)| add(group, word));
     }
+    rest.iter().zip(&words[groups.len() - rest.len()..]).for_each(|(group, word)| add(*group, word));
+}
+
+/// Some rows' groups, all of which are read before any is added to. Where a core lets no load pass a store whose address it does not know
+/// yet, each row would otherwise wait for the last one's group.
+#[inline(always)]
+fn read_first<'a>(group: impl Fn(usize) -> &'a u32) -> [u32; PARTS] {
+    // SAFETY: they are references.
+    std::array::from_fn(|at| unsafe { std::ptr::read_volatile(group(at)) })
 }
 
 lanes::vectorised! {
@@ -142,10 +153,12 @@ lanes::vectorised! {
     ) {
         let (by_row, part) = (&by_row[..groups.len()], groups.len() / PARTS);
         for first in 0..part {
+            // SAFETY: the parts are no longer than both.
+            let own = read_first(|at| unsafe { groups.get_unchecked(at * part + first) });
             for at in 0..PARTS {
-                // SAFETY: the parts are no longer than both.
-                let (group, words) = unsafe { (groups.get_unchecked(at * part + first), by_row.get_unchecked(at * part + first)) };
-                combine::<N, RAISES>(&mut by_group[at * STRIDE + *group as usize], *words, raised);
+                // SAFETY: likewise.
+                let words = unsafe { by_row.get_unchecked(at * part + first) };
+                combine::<N, RAISES>(&mut by_group[at * STRIDE + own[at] as usize], *words, raised);
             }
         }
         for (group, words) in groups.iter().zip(by_row).skip(part * PARTS) {

@@ -21,11 +21,17 @@
 //! by and PostgreSQL's rounding. Each inexact step therefore adds [`SLACK`] = 32u of M to the error. That is also
 //! enough for the roundings in working out these bounds, and the range is widened by as much. Magnitudes are kept
 //! between 10^-100 and 10^100, so no float overflows, and what underflow loses is far less than the slack.
+//!
+//! One large value widens that bound for all rows. So a *share* is carried too, with `|x − t| ≤ share·|t|`. Products and quotients add
+//! their operands' shares, to within their squares, and each inexact step adds the slack. Anything else loses it.
 
 /// Whole numbers below this are exact, and can be converted to and from floats by adding a bias.
 const EXACT_MAX: f64 = (1_u64 << 51) as f64;
 /// The share of a result's magnitude that covers all roundings in one step.
 const SLACK: f64 = 16.0 * f64::EPSILON;
+/// No larger share is used. A factor then covers the products of shares.
+const SHARE_MAX: f64 = 1e-9;
+const SQUARES: f64 = 1.0 + 1e-6;
 /// Products of a few such numbers neither overflow nor underflow.
 pub(super) const MAGNITUDES: std::ops::Range<f64> = 1e-100..1e100;
 
@@ -35,18 +41,20 @@ pub(super) struct Bounded {
     pub min: f64,
     pub max: f64,
     pub error: f64,
+    /// It means nothing if the value is exact, and is infinite if it is not known.
+    pub share: f64,
     pub nullable: bool,
 }
 
 impl Bounded {
     /// Of whole numbers in this range, each as the nearest float.
     pub fn of_integers((min, max): (i128, i128)) -> Bounded {
-        Bounded { min: min as f64, max: max as f64, error: 0.0, nullable: false }.rounded()
+        Bounded { min: min as f64, max: max as f64, ..Bounded::truth(false) }.rounded()
     }
 
     /// Of a condition.
-    pub fn truth(nullable: bool) -> Bounded {
-        Bounded { min: 0.0, max: 1.0, error: 0.0, nullable }
+    pub const fn truth(nullable: bool) -> Bounded {
+        Bounded { min: 0.0, max: 1.0, error: 0.0, share: 0.0, nullable }
     }
 
     pub fn is_exact(&self) -> bool {
@@ -68,6 +76,15 @@ impl Bounded {
         self.inexact().error + f64::EPSILON
     }
 
+    /// Likewise as a share of each row's value, if that is small.
+    pub fn relative_tolerance(&self) -> Option<f64> {
+        Some(self.inexact().share * SQUARES).filter(|share| *share < SHARE_MAX)
+    }
+
+    fn share(&self) -> f64 {
+        if self.is_exact() { 0.0 } else { self.share }
+    }
+
     /// After a step that is exact only on whole numbers that are small enough.
     fn rounded(self) -> Bounded {
         if self.is_exact() && self.magnitude() < EXACT_MAX { self } else { self.inexact() }
@@ -78,16 +95,17 @@ impl Bounded {
         let slack = self.magnitude().max(MAGNITUDES.start * 1e20) * SLACK;
         // A value that cannot be negative still cannot.
         let widened = |end: f64, by: f64| if end == 0.0 { end } else { end + by * end.abs() };
-        Bounded { min: widened(self.min, -SLACK), max: widened(self.max, SLACK), error: self.error + slack, ..self }
+        let (min, max) = (widened(self.min, -SLACK), widened(self.max, SLACK));
+        Bounded { min, max, error: self.error + slack, share: self.share() + SLACK, ..self }
     }
 
     pub fn plus(self, other: Bounded) -> Bounded {
         let nullable = self.nullable || other.nullable;
         let error = self.error + other.error;
-        let sum = Bounded { min: self.min + other.min, max: self.max + other.max, error, nullable }.rounded();
+        let sum = Bounded { min: self.min + other.min, max: self.max + other.max, error, nullable, ..self }.rounded();
         // The operands may be far larger than their sum, and each is multiplied by a constant on its way in.
         let cancelled = if sum.is_exact() { 0.0 } else { (self.magnitude() + other.magnitude()) * SLACK };
-        Bounded { error: sum.error + cancelled, ..sum }
+        Bounded { error: sum.error + cancelled, share: f64::INFINITY, ..sum }
     }
 
     pub fn negated(self) -> Bounded {
@@ -126,6 +144,7 @@ impl Bounded {
             min: self.min.min(other.min),
             max: self.max.max(other.max),
             error: self.error.max(other.error),
+            share: f64::INFINITY,
             nullable: self.nullable || other.nullable,
         }
     }
@@ -137,6 +156,7 @@ impl Bounded {
             min: corners.clone().fold(f64::INFINITY, f64::min),
             max: corners.fold(f64::NEG_INFINITY, f64::max),
             error,
+            share: (self.share() + other.share()) * SQUARES,
             nullable: self.nullable || other.nullable,
         }
     }

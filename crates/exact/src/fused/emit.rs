@@ -10,6 +10,8 @@ use crate::{Function, Rounding};
 
 /// With a larger error, so many rows would be doubtful that floats would gain nothing.
 const ERROR_MAX: f64 = 1.0 / 64.0;
+/// With a larger one, each row is better held to a bound of its own.
+const ERROR_OF_ALL_MAX: f64 = 1.0 / 4096.0;
 /// A number whose float is within this of zero, and errs by no more, is all in its low bits.
 const SETTLED_MAX: f64 = (1_u64 << 62) as f64;
 
@@ -31,8 +33,7 @@ pub(super) enum Low {
 }
 
 impl FloatColumn {
-    pub const NULL: FloatColumn =
-        FloatColumn::new(None, f64::NAN, Bounded { min: 0.0, max: 0.0, error: 0.0, nullable: true });
+    pub const NULL: FloatColumn = FloatColumn::new(None, f64::NAN, Bounded { max: 0.0, ..Bounded::truth(true) });
 
     const fn new(step: Option<usize>, factor: f64, bounded: Bounded) -> FloatColumn {
         FloatColumn { step, factor, bounded, low: None }
@@ -285,9 +286,31 @@ impl Emitter {
     /// A value that is known to within its error, rounded to a whole number.
     pub fn round(&mut self, a: FloatColumn, rounding: Rounding) -> Option<FloatColumn> {
         let tolerance = a.bounded.tolerance();
+        if let Some(share) = a.bounded.relative_tolerance().filter(|_| tolerance > ERROR_OF_ALL_MAX) {
+            return Some(self.round_by_share(a, share, rounding));
+        }
         (tolerance < ERROR_MAX).then_some(())?;
         let (step, factor) = a.step.map_or_else(|| (self.step_of(a), 1.0), |step| (step, a.factor));
         Some(self.lane(Operation::Round { factor, rounding, tolerance }, &[step], a.bounded.whole()))
+    }
+
+    /// Likewise one that is known to within a share of itself. So only large values are often doubtful.
+    fn round_by_share(&mut self, a: FloatColumn, share: f64, rounding: Rounding) -> FloatColumn {
+        let (value, steps) = (self.step_of(a), &mut self.steps);
+        let round = |rounding| Operation::Round { factor: 1.0, rounding, tolerance: 0.0 };
+        let nearest = steps.add(round(Rounding::Nearest), &[value]);
+        let rest = steps.add(Operation::Sum { factors: [1.0, -1.0] }, &[value, nearest]);
+        let (rest, size) = (steps.add(Operation::Abs, &[rest]), steps.add(Operation::Abs, &[value]));
+        let (sign, boundary) = if rounding == Rounding::Nearest { (1.0, 0.5) } else { (-1.0, 0.0) };
+        let reach = steps.add(Operation::Sum { factors: [sign, share] }, &[rest, size]);
+        let whole = if rounding == Rounding::Nearest { nearest } else { steps.add(round(rounding), &[value]) };
+        self.check(Operation::Within(-1.0, boundary - f64::EPSILON), FloatColumn::new(Some(reach), 1.0, a.bounded));
+        // Any larger value is doubtful.
+        let (most, Bounded { min, max, .. }) = (share.recip(), a.bounded);
+        FloatColumn::of_step(
+            Bounded { min: min.clamp(-most, most), max: max.clamp(-most, most), ..a.bounded }.whole(),
+            || whole,
+        )
     }
 
     /// A whole number as a float that is exact near zero, if its low bits can make it so.

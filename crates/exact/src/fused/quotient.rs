@@ -59,7 +59,7 @@ impl Compiler<'_> {
         if nearest <= 0.0 || digits.bounded.nullable {
             (min, max) = (min.min(0.0), max.max(0.0));
         }
-        self.emitter.emit(Operation::Leading { scale }, &[digits], Bounded { min, max, error: 0.0, nullable: false })
+        self.emitter.emit(Operation::Leading { scale }, &[digits], Bounded { min, max, ..Bounded::truth(false) })
     }
 
     /// The quotient with all of its digits, at one scale.

@@ -453,12 +453,12 @@ pub fn repeated<T: ArrowNativeType>(values: &[T], ends: &[u32]) -> ScalarBuffer<
 
 /// The values at these rows, and `absent` for a row past the end.
 pub fn take<T: ArrowNativeType>(values: &[T], rows: &[u32], absent: T) -> ScalarBuffer<T> {
-    if (extremes(rows).1 as usize) < values.len()
-        && let Some(taken) = take_all(values, rows)
-    {
-        return taken;
-    }
-    gather(rows.iter().map(|row| values.get(*row as usize).copied().unwrap_or(absent)))
+    take_all(values, rows).unwrap_or_else(|| match clamped(values) {
+        Some(value) => {
+            map(rows, move |row| std::hint::select_unpredictable((row as usize) < values.len(), value(row), absent))
+        }
+        None => vec![absent; rows.len()].into(),
+    })
 }
 
 /// The bits at these rows, and false for a row past the end.

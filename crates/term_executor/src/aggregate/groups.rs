@@ -11,8 +11,9 @@ use crate::context::Context;
 use crate::frame::{Factor, Frame};
 use crate::table::{Columns, Table};
 
-/// Slots that no row uses must still be cleared and searched, so only these, or one a row, are taken for groups.
+/// Slots that no row uses must still be cleared and searched, so only these, or so many a row, are taken for groups.
 const SLOTS_ALWAYS_ALLOWED: usize = 1 << 10;
+const SLOTS_A_ROW_MAX: usize = 4;
 /// Below this, floats divide exactly.
 pub const SLOTS_MAX: u64 = 1 << 48;
 
@@ -63,7 +64,10 @@ impl Groups {
 
         let counts = || factors.iter().map(|factor| factor.digit.count);
         let span = counts().try_fold(1, u64::checked_mul).filter(|span| *span <= SLOTS_MAX)?;
-        let slots = match span <= frame.live_rows().max(context.thresholds().shrink(SLOTS_ALWAYS_ALLOWED)) as u64 {
+        let (rows, thresholds) = (frame.live_rows(), context.thresholds());
+        let spare = if context.has_room(rows * SLOTS_A_ROW_MAX, SLOTS_A_ROW_MAX) { SLOTS_A_ROW_MAX } else { 1 };
+        let slots = match span <= (rows * thresholds.shrink(spare)).max(thresholds.shrink(SLOTS_ALWAYS_ALLOWED)) as u64
+        {
             true => Slots::all(span as usize),
             false => Slots::numbered(span, is_sorted.then_some(span / counts().next_back()?), frame.live_rows()),
         };

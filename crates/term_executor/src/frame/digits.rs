@@ -79,8 +79,17 @@ impl Frame {
             Some((min, max)) => (integers::of_value(&min, name.ty)?, integers::of_value(&max, name.ty)?),
             None => return None,
         };
+        let (least, most) = self.zone_of(value).unwrap_or((least, most));
         let count = most.checked_sub(least)?.checked_add(1 + i64::from(nullable))?.try_into().ok()?;
         Some(Factor { digit: Digit { value: value.clone(), least, count }, meaning: Meaning::Value(name, nullable) })
+    }
+
+    /// If it is a stored column and some rows have been dropped: its range in the others, by the zone maps.
+    fn zone_of(&self, value: &Expr) -> Option<(i64, i64)> {
+        let (Expr::Column(column), strips) = (value, &self.kept.as_ref()?.strips) else { return None };
+        let Plain::Stored(stored) = self.plain(*column)? else { return None };
+        let (start, end) = (strips.first()?.span().start, strips.last()?.span().end);
+        stored.is_simple().then(|| stored.values.range_of(start, end - start))
     }
 
     /// Those of the columns that lie in a dimension, as one digit.

@@ -37,10 +37,10 @@ impl StoredColumn {
         StoredColumn { ty, values, valid: None, high: None, places: None }
     }
 
-    /// None unless the values are made of integers.
-    pub fn of(values: &Vector) -> Option<StoredColumn> {
-        let mut staging = Staging::new(values.ty);
-        staging.push(values);
+    /// Of the values of some vectors. None unless they are made of integers.
+    pub fn of(vectors: impl IntoIterator<Item = Vector>, ty: Type) -> Option<StoredColumn> {
+        let mut staging = Staging::new(ty);
+        vectors.into_iter().for_each(|values| staging.push(&values));
         if let PendingColumn::Integers(column) = staging.finish() { Some(column) } else { None }
     }
 

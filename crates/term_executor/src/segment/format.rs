@@ -234,6 +234,7 @@ pub fn read(len: usize, fetch: Fetch, wanted: Option<Wanted>) -> Option<(Vec<Typ
         let key = terms.keys_mut().nth(place)?;
         let values = usize::try_from(key.range().1.abs_diff(key.range().0)).ok().filter(|span| *span < key.len())? + 1;
         key.inverted = Some(Arc::new(Inverted {
+            shift: 0,
             starts: reader.packed(values + 1, starts)?,
             entries: reader.packed(count, entries)?,
         }));

@@ -10,6 +10,8 @@ use crate::strips::{self, STRIP_ROWS, Strip};
 
 /// Bits are asked for so many blocks before they are unpacked.
 const BLOCKS_AHEAD: usize = 2;
+/// Where a block has fewer that are wanted, those in the same places of later ones probably are not.
+const PREFETCHED_STRIPS_MIN: usize = 12;
 /// Strips are scattered if they begin so many rows apart.
 const SCATTERED_ROWS: usize = 4 * STRIP_ROWS;
 
@@ -223,7 +225,7 @@ fn unpack_in_registers(bits: Bits, least: u32, span: u32, strips: &[Strip], out:
     let mut written = 0;
     for &strip in strips {
         let (low, high, shift) = stripes_of(bits, strip);
-        if !strip.mask.is_power_of_two() {
+        if strips.len() >= PREFETCHED_STRIPS_MIN {
             prefetch_after(low, bits);
         }
         for (half, chosen) in [strip.mask as u16, (strip.mask >> 16) as u16].into_iter().enumerate() {
