@@ -62,7 +62,7 @@ impl Circuit {
         let mut leaves = self.nodes.iter().filter(|node| is_leaf_of(node, source)).peekable();
         if leaves.peek().is_none() {
             Need::Current
-        } else if self.scans_past_its_leaves(source) || leaves.any(|leaf| leaf.table.is_none()) {
+        } else if self.scans_past_its_leaves(source) || leaves.any(|leaf| leaf.table.is_none() && leaf.leaf.is_none()) {
             Need::AsBuilt
         } else {
             Need::None

@@ -76,7 +76,7 @@ impl Link {
         let Partners { codes, rows } = &self.parts[part];
         let size = rows.as_ref().map_or(scene.nodes[seen.0.right].rows(), |rows| rows.len());
         let (codes, rows) = match codes.cut((some, frame.rows), size) {
-            Some((runs, used)) => (runs.into(), Some(self.parts[part].rows_at(used))),
+            Some((runs, used)) => (runs.into(), used.map(|used| self.parts[part].rows_at(used)).or(rows.clone())),
             None => (codes.clone(), rows.clone()),
         };
         frame.add_dimension(codes, self.partners(rows.as_deref(), seen, columns, scene));

@@ -79,6 +79,10 @@ impl Marks {
         node.parts.iter().map(part).collect()
     }
 
+    pub fn into_parts(self) -> Vec<RowSet> {
+        self.0
+    }
+
     /// The parts that have any.
     pub fn parts(&self) -> impl Iterator<Item = (usize, &RowSet)> {
         self.0.iter().enumerate().filter(|(_, rows)| rows.count > 0)

@@ -58,7 +58,7 @@ pub struct Probe {
 #[derive(Clone, Copy)]
 pub struct Way<'a> {
     pub view: View,
-    /// By step, whether its link stands for its join. One that is missing does not.
+    /// By step, whether its link stands for its join, or all rows are known to get through its filter. One that is missing does not.
     pub links: &'a [bool],
     /// A further column of the source.
     pub numbering: Option<&'a Numbering>,
@@ -136,6 +136,7 @@ impl Pass {
                     _ => input.filter([&[found], &rest[..]].concat()),
                 }
             }
+            None if way.links.get(at) == Some(&true) => return Ok(input),
             _ => self.steps[at].over(input),
         };
         scene.edits(way.view).fill_operator(operator, &mut scene.fresh)
@@ -175,6 +176,12 @@ impl Pass {
             steps.insert(0, at);
         }
         (steps, wanted)
+    }
+
+    /// Whether these columns may have several values at the step `end` for one of the source's rows.
+    pub fn may_have_several(&self, end: usize, columns: Columns) -> bool {
+        let way = Way { view: View::Before, links: &self.links(), numbering: None };
+        self.behind(end, columns, way).0.into_iter().any(|at| self.steps[at].fans_out())
     }
 
     /// At the baseline: the rows that come to the step at `end`, and perhaps others, with these columns.

@@ -15,6 +15,7 @@ use std::ops::Range;
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use exact::{Data, Vector, lanes};
+use itertools::Itertools;
 
 use crate::strips::Strip;
 
@@ -211,7 +212,8 @@ impl Runs {
     /// before it.
     pub fn touched_by(&self, strips: &[Strip]) -> Runs {
         let (mut chosen, mut next) = (vec![], 0);
-        for rows in strips.iter().map(|strip| strip.span()) {
+        let join = |a: Range<usize>, b: Range<usize>| if a.end == b.start { Ok(a.start..b.end) } else { Err((a, b)) };
+        for rows in strips.iter().map(|strip| strip.span()).coalesce(join) {
             if next == 0 || (self.ends[next - 1] as usize) < rows.end {
                 let first = self.run_at(rows.start, next);
                 next = self.run_at(rows.end - 1, first) + 1;

@@ -108,6 +108,12 @@ impl RowSet {
         rows(&self.strips)
     }
 
+    /// Whether it lacks no row between its first and its last.
+    pub fn is_one_range(&self) -> bool {
+        let ends = self.strips.first().zip(self.strips.last());
+        ends.is_none_or(|(first, last)| last.span().end - first.span().start == self.count)
+    }
+
     /// Its rows, in ranges that are as long as they can be.
     pub fn ranges(&self) -> Vec<Range<usize>> {
         ranges(&self.strips)

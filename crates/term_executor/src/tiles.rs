@@ -52,7 +52,16 @@ impl<'a> Tiles<'a> {
     pub fn advance(&mut self) -> Option<Tile<'_>> {
         let Some(left) = &mut self.rows else {
             let rest = self.wanted.as_mut()?;
-            let (taken, rows) = Some(fitting(rest)).filter(|(_, rows)| *rows > 0)?;
+            // A long range is cut where its next block begins, so that the later tiles are whole blocks.
+            let first = rest.first()?.start as usize;
+            let is_long =
+                rest.get(2 * BLOCK_STRIPS).is_some_and(|later| later.start as usize == first + 2 * BLOCK_ROWS);
+            let most = if is_long && strips::are_full(&rest[1..BLOCK_STRIPS]) {
+                BLOCK_STRIPS - first % BLOCK_ROWS / STRIP_ROWS
+            } else {
+                rest.len()
+            };
+            let (taken, rows) = Some(fitting(&rest[..most])).filter(|(_, rows)| *rows > 0)?;
             let (start, strips) = (rest[0].start as usize, rest.split_off(..taken)?);
             let is_block = rows == BLOCK_ROWS && strips[taken - 1].start as usize / BLOCK_ROWS == start / BLOCK_ROWS;
             return Some(Tile { strips, rows, block: is_block.then_some(start / BLOCK_ROWS), wanted: None });

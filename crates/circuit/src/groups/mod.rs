@@ -9,33 +9,31 @@
 //! | few rows are marked | those as they were and as they are, and the difference patches the `totals` |
 //! | many are | all rows, as they are |
 
+mod build;
 mod numbering;
 mod partials;
+mod passing;
 
 use std::cell::OnceCell;
 
-use algebra::build::only_if;
-use algebra::{JoinKind, Plan};
+use algebra::JoinKind;
 use arrow::buffer::BooleanBuffer;
-use exact::{Aggregate, Column, Columns, Error, Expr, Fold, Function, Result, Type, Value, Vector, lanes};
+use exact::{Aggregate, Column, Columns, Error, Fold, Result, Value, Vector, lanes};
 use keys::index::Index;
 use keys::integers::Integers;
-use keys::ranks::ABSENT;
-use term_executor::Inputs;
 use term_executor::factored::Table;
 
 pub use self::numbering::Numbering;
 use self::partials::Partials;
+use self::passing::Passing;
 use crate::altered::{Altered, Cause};
 use crate::change::Change;
-use crate::leaf::Leaf;
 use crate::marks::Marks;
 use crate::node::{Node, NodeId};
-use crate::pass::{Pass, Picked, Way};
+use crate::pass::Pass;
 use crate::scene::{Scene, View};
-use crate::tables::tidied;
 use crate::totals::{Terms, counted};
-use crate::values::{ascending, index, index_bytes, look_up, overwritten};
+use crate::values::{ascending, index_bytes, overwritten};
 
 /// In rows of a run of all: what it costs to test whether a row is in a touched group, to make a group anew, and to patch one.
 const SIEVED_ROW_COST: f64 = 0.2;
@@ -51,8 +49,6 @@ const TRIED_ONE_IN: usize = 16;
 const LOOKED_UP_GROUPS_MAX: usize = 1 << 14;
 
 type Measure = (Column, Aggregate);
-/// Nodes of terms, each of which is to take the place of one that has been sorted.
-type SortedNodes = Vec<(NodeId, Node)>;
 
 pub struct Groups {
     keys: Vec<Column>,
@@ -63,10 +59,17 @@ pub struct Groups {
     /// The keys and all measures.
     table: Table,
     index: Index,
-    /// Each with its source's groups. A row that has none at the baseline has the number after the last.
-    passes: Vec<(Pass, Option<Numbering>)>,
-    /// By that number, how many rows of the sources have it.
+    passes: Vec<Feeder>,
+    /// By group, how many rows of the sources have its number.
     sizes: Vec<u32>,
+}
+
+/// A pass, and what is known of its source's rows.
+struct Feeder {
+    pass: Pass,
+    /// A row that has no group at the baseline has the number after the last.
+    numbering: Option<Numbering>,
+    passing: Option<Passing>,
 }
 
 /// The places of the measures that let rows be taken out of an aggregate.
@@ -82,6 +85,9 @@ struct Run<'a> {
     /// That of the baseline, and whether it still holds.
     numbering: Option<&'a Numbering>,
     has_same_keys: bool,
+    /// Likewise.
+    passing: Option<&'a Passing>,
+    has_same_filters: bool,
     altered: Altered,
     marks: Marks,
     /// The right side of an inner join, if only its changed rows can make a difference.
@@ -97,107 +103,6 @@ struct Outcome {
 }
 
 impl Groups {
-    /// `input` is the plan that the passes were cut from.
-    pub fn build(
-        input: Plan,
-        (keys, aggregates): (&[Column], &[Measure]),
-        passes: Vec<Pass>,
-        scene: &mut Scene,
-    ) -> Result<(Table, Groups, SortedNodes)> {
-        let (mut measures, mut counts) = (aggregates.to_vec(), vec![]);
-        for (_, Aggregate { fold, argument, ty, .. }) in aggregates {
-            let scale = (*fold == Fold::Sum && *ty == Type::Numeric)
-                .then(|| Expr::call(Function::Scale, vec![argument.clone()]));
-            let most =
-                scale.transpose()?.map(|scale| greatest_in_sample(&scale, &passes, scene).map(|most| (scale, most)));
-            let mut count = |argument: Expr| {
-                let count = Aggregate { argument, ..Aggregate::count_rows() };
-                let place = measures.iter().position(|(_, own)| *own == count).unwrap_or(measures.len());
-                measures.extend((place == measures.len()).then(|| (scene.fresh.column(Type::Int8), count)));
-                place
-            };
-            let longest = most.transpose()?.map(|(scale, most)| {
-                let is_longest = algebra::build::same(scale.clone(), Expr::Literal(most.clone(), scale.ty()));
-                (most, count(only_if(is_longest, true.into())))
-            });
-            counts.push(Counts { values: count(argument.clone()), longest });
-        }
-        measures.push((scene.fresh.column(Type::Int8), Aggregate::count_rows()));
-        let keys = keys.to_vec();
-        let table = scene.baseline_of(&input.aggregate(keys.clone(), measures.clone()))?;
-        let columns = keys.iter().chain(aggregates.iter().map(|(column, _)| column)).copied().collect();
-        let index = index(&table, &keys);
-        let mut groups = Groups { keys, measures, counts, table, index, passes: vec![], sizes: vec![] };
-        let sorted = groups.number(passes, scene)?;
-        groups.table = tidied(groups.table);
-        Ok((groups.table.project(&columns), groups, sorted))
-    }
-
-    /// Sorts the terms, and numbers the groups so that neighbouring rows add to neighbouring totals.
-    fn number(&mut self, mut passes: Vec<Pass>, scene: &mut Scene) -> Result<SortedNodes> {
-        let (count, thresholds) = (self.table.rows as u32, scene.thresholds());
-        let keys = Vec::from_iter(self.keys.iter().map(|key| Expr::from(*key)));
-        let (mut order, mut renumbered) = (vec![], vec![ABSENT; count as usize]);
-        let (mut found, mut nodes) = (vec![], vec![]);
-        for pass in &passes {
-            let find = |table: &Table, names: &[Column]| look_up(&self.index, table, names);
-            let own = if keys.is_empty() { None } else { pass.number_rows((pass.steps.len(), &keys), find, scene)? };
-            found.push(own.map(|mut groups| {
-                for group in &mut groups {
-                    if let Some(new @ &mut ABSENT) = renumbered.get_mut(*group as usize) {
-                        *new = order.len() as u32;
-                        order.push(*group);
-                    }
-                    *group = renumbered.get(*group as usize).copied().unwrap_or(count);
-                }
-                groups
-            }));
-        }
-        order.extend((0..count).filter(|group| renumbered[*group as usize] == ABSENT));
-
-        // By group, where among the cells of a leaf its rows lie.
-        let mut places = vec![0; count as usize + 1];
-        for at in 0..passes.len() {
-            let (id, groups) = (passes[at].from, found[at].as_deref().map(|groups| (groups, count as usize + 1)));
-            let readers =
-                passes.iter().flat_map(Pass::nodes).chain(scene.nodes.iter().flat_map(|it| it.inputs.clone()));
-            let is_own = readers.filter(|input| *input == id).count() == 1;
-            let sorted = if is_own { Leaf::sort(&passes[at], &self.keys, groups, scene)? } else { None };
-            let Some(sorted) = sorted else { continue };
-            for probe in passes[at].steps.iter_mut().filter_map(|step| step.probe.as_mut()) {
-                let right_rows = scene.nodes[probe.right].rows();
-                probe.link =
-                    probe.link.take().map(|link| link.sorted(&sorted, &scene.nodes[id], right_rows, thresholds));
-            }
-            if let Some(groups) = &mut found[at] {
-                *groups = sorted.moved(groups).into();
-                for run in 1..sorted.leading.count() {
-                    groups[sorted.leading.rows_of(run)].iter().for_each(|group| places[*group as usize] = run as u32);
-                }
-            }
-            nodes.push((id, scene.nodes[id].sorted(sorted.leaf, &mut scene.fresh)));
-        }
-        let mut by_place = Vec::from_iter(0..count);
-        by_place.sort_by_key(|group| places[*group as usize]);
-        (0..).zip(&by_place).for_each(|(new, group)| renumbered[*group as usize] = new);
-        self.table = self.table.take(&lanes::take(&order, &by_place, 0));
-        self.index = index(&self.table, &self.keys);
-
-        self.sizes = vec![0; count as usize + 1];
-        let has_extremes = self.measures.iter().any(|(_, own)| matches!(own.fold, Fold::Min | Fold::Max));
-        for (pass, groups) in passes.into_iter().zip(found) {
-            let from = nodes.iter().find(|(id, _)| *id == pass.from).map_or(&scene.nodes[pass.from], |(_, node)| node);
-            let numbering = groups.map(|groups| {
-                let groups = lanes::take(&renumbered, &groups, count);
-                groups.iter().for_each(|group| self.sizes[*group as usize] += 1);
-                let (name, numbers) = (scene.fresh.column(Type::Int8), (&groups[..], self.sizes.len()));
-                Numbering::new(name, numbers, from, has_extremes, thresholds)
-            });
-            self.passes.push((pass, numbering));
-        }
-        Ok(nodes)
-    }
-
     /// None if its numbers are of no use to this scenario.
     pub fn patch(&self, node: &Node, scene: &mut Scene) -> Result<Option<Change>> {
         let (mut runs, wanted, moves) = self.runs(scene)?;
@@ -255,7 +160,7 @@ impl Groups {
         let read = arguments.iter().fold(keys.clone(), |all, own| &all | own);
         let mut differ = Vec::from_iter(aggregates.iter().map(|(_, own)| scene.has_new_parameter(&own.argument)));
         let (has_new_parameter, mut runs, mut moves) = (differ.contains(&true), vec![], false);
-        for (pass, numbering) in &self.passes {
+        for Feeder { pass, numbering, passing } in &self.passes {
             let mut altered = Altered::of(pass, &read, scene)?;
             altered.causes.extend(has_new_parameter.then_some(Cause::Unknown));
             let has_other_rows = scene.change(pass.from).is_some_and(|it| !it.gone.is_empty() || it.tail.rows > 0);
@@ -269,7 +174,9 @@ impl Groups {
                 _ => None,
             };
             let marks = Marks::none(&scene.nodes[pass.from]);
-            let mut run = Run { pass, numbering: numbering.as_ref(), has_same_keys, altered, marks, only };
+            let (numbering, passing) = (numbering.as_ref(), passing.as_ref());
+            let has_same_filters = passing.is_some_and(|passing| passing.holds(pass, &altered, scene));
+            let mut run = Run { pass, numbering, has_same_keys, passing, has_same_filters, altered, marks, only };
             run.marks = pass.marks(&run.altered, 1.0 / TOUCHED_ROW_COST / run.share(scene), scene)?;
             runs.push(run);
         }
@@ -381,27 +288,13 @@ impl Groups {
     }
 
     pub fn size_bytes(&self) -> usize {
-        let passes =
-            self.passes.iter().map(|(pass, own)| pass.size_bytes() + own.as_ref().map_or(0, Numbering::size_bytes));
+        let passes = self.passes.iter().map(|Feeder { pass, numbering, passing }| {
+            let known = numbering.iter().map(Numbering::size_bytes).chain(passing.iter().map(Passing::size_bytes));
+            pass.size_bytes() + known.sum::<usize>()
+        });
         let counts = (self.measures.len() - self.counts.len()) * self.table.rows * size_of::<i64>();
         passes.sum::<usize>() + counts + size_of_val(&self.sizes[..]) + index_bytes(self.table.rows, self.keys.len())
     }
-}
-
-/// Of a whole number, in the rows that a sample of the passes' sources gives.
-fn greatest_in_sample(value: &Expr, passes: &[Pass], scene: &mut Scene) -> Result<Value> {
-    let mut most = 0;
-    for pass in passes {
-        let (links, column) = (pass.links(), scene.fresh.column(value.ty()));
-        let way = Way { view: View::Before, links: &links, numbering: None };
-        let value = algebra::with_parameters(value, &scene.edits(View::Before).parameters)?;
-        let plan = pass.plan(way, scene)?.aggregate(vec![], vec![(column, Aggregate::new(Fold::Max, value, false)?)]);
-        let sample = Marks::sample(&scene.nodes[pass.from]);
-        for table in pass.run(plan, Picked::Marked(&sample), way, Inputs::new(), scene)? {
-            most = if let Value::Int(own) = table.vector(column).value(0) { own.max(most) } else { most };
-        }
-    }
-    Ok(Value::Int(most))
 }
 
 impl Run<'_> {

@@ -32,10 +32,13 @@ impl Groups {
     ) -> Result<(Partials, Table)> {
         let (mut numbered, mut by_value) = (Partials::default(), vec![]);
         for run @ Run { pass, .. } in runs {
-            let (marks, links) = match view {
+            let (mut marks, mut links) = match view {
                 View::Before => (run.marks.clone(), pass.links()),
                 View::After => (run.marks.without(&pass.gone(scene)), run.altered.links.clone()),
             };
+            if let Some(passing) = run.passing.filter(|_| view == View::Before || run.has_same_filters) {
+                passing.apply(&mut marks, &mut links, &scene.nodes[pass.from]);
+            }
             let way = Way {
                 view,
                 links: &links,

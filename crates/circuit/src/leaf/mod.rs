@@ -71,11 +71,13 @@ impl Sorted {
 }
 
 impl Leaf {
-    /// For a pass into groups with these keys. `groups` has each row's, by its number, and how many there are. None if it would not pay.
+    /// For a pass into groups with these keys. `groups` has each row's, by its number, and how many there are. Rows whose number in
+    /// `dropped` is not zero come last. None if it would not pay.
     pub fn sort(
         pass: &Pass,
         keys: &[Column],
         groups: Option<(&[u32], usize)>,
+        dropped: Option<&[u32]>,
         scene: &Scene,
     ) -> Result<Option<Sorted>> {
         let (from, thresholds) = (&scene.nodes[pass.from], scene.thresholds());
@@ -92,9 +94,15 @@ impl Leaf {
         let mut chosen = terms.choose(&whole, &partly, groups)?;
         let deciding = pass.source_of(keys.iter().copied().collect(), from);
         chosen.sort_by_key(|column| !deciding.contains(column));
-        let (cells, ranked) = terms.cells(&chosen)?;
+        let (mut cells, mut ranked) = terms.cells(&chosen)?;
 
         let live = (from.rows() < from.end()).then(|| Marks::all(from).rows(from));
+        if let Some(dropped) = dropped {
+            let (of_live, count) = (live.as_ref().map(|live| lanes::take(dropped, live, 0)), ranked.rows as u32);
+            let later = move |cell: u32, verdict: u32| cell + u32::from(verdict != 0) * count;
+            cells = lanes::map_pairs(&cells, of_live.as_deref().unwrap_or(dropped), later);
+            ranked = ranked.take(&Vec::from_iter((0..count).chain(0..count)));
+        }
         let of_live = groups.zip(live.as_ref()).map(|((groups, _), live)| lanes::take(groups, live, 0));
         let groups = groups.map(|(groups, count)| (of_live.as_deref().unwrap_or(groups), count));
         let (keys, count) = groups.map_or((cells.clone(), ranked.rows), |(groups, count)| {
@@ -114,7 +122,7 @@ impl Leaf {
         }
         drop((cells, keys));
 
-        let table = ranked.take(&runs.codes);
+        let table = Table { distinct: false, ..ranked.take(&runs.codes) };
         let leading = table.classes(&chosen.iter().copied().filter(|column| deciding.contains(column)).collect());
         let lasts = lanes::map(&Runs::of_codes(&leading.all_ids()).ends, |end| end - 1);
         let leading = Runs::numbered(lanes::take(&runs.ends, &lasts, 0));

@@ -123,9 +123,9 @@ impl Codes {
         found.into()
     }
 
-    /// If some of so many rows use no more than half of a table of this size: runs that give them their places among those that they use,
-    /// and those. Other rows get any.
-    pub fn cut(&self, (rows, all): (&RowSet, usize), size: usize) -> Option<(Runs, ScalarBuffer<u32>)> {
+    /// Codes that serve only some of so many rows, and cost in proportion to those. Also the rows of a table of this size that they then
+    /// stand for in turn, unless they stand for the same as before. None if that would gain little.
+    pub fn cut(&self, (rows, all): (&RowSet, usize), size: usize) -> Option<(Runs, Option<ScalarBuffer<u32>>)> {
         let used = match self {
             Codes::Cycle(_) | Codes::Mixed(_) => None,
             _ if rows.count == 0 => (all > 0).then(|| Runs::numbered(vec![1].into())),
@@ -135,11 +135,13 @@ impl Codes {
                 Some(Runs::new(runs.codes, runs.ends.iter().map(|end| rows[*end as usize - 1] + 1).collect()))
             }
             _ => None,
-        };
-        let used = used.filter(|used| used.count() * 2 <= size)?;
+        }?;
         let mut ends = used.ends.to_vec();
         ends[used.count() - 1] = all as u32;
-        Some((Runs::numbered(ends.into()), used.codes))
+        match used.count() * 2 <= size {
+            true => Some((Runs::numbered(ends.into()), Some(used.codes))),
+            false => self.runs().map(|_| (Runs::new(used.codes, ends.into()), None)),
+        }
     }
 
     /// The codes, if they are held as runs.

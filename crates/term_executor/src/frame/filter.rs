@@ -11,6 +11,7 @@ use exact::{Column, Digit, Expr, Function, Value};
 use super::ranges::RangeTest;
 use super::{Codes, Frame, FrameOperator, Plain};
 use crate::context::Context;
+use crate::runs::Runs;
 use crate::strips::{self, RowSet, STRIP_ROWS, Strip};
 use crate::tiles::Tiles;
 
@@ -19,7 +20,7 @@ const SELECTIVE: usize = 32;
 /// Runs are skipped if that spares one row in this many. Fewer cost less to compute than to leave out.
 const SPARED_ONE_IN: usize = 4;
 /// A frame of at least so many rows is sieved if, of so many strips, no more than this share passes.
-const SIEVED_ROWS_MIN: usize = 4096;
+const SIEVED_ROWS_MIN: usize = 1 << 14;
 const SAMPLED_STRIPS: usize = 32;
 const SIEVED_SHARE_MAX: f64 = 0.4;
 /// Nor is it sampled for a condition that holds in this share of a dimension's rows.
@@ -242,10 +243,11 @@ impl Frame {
     fn cut_dimensions(&mut self, context: &Context) {
         let Some(rows) = self.kept.clone() else { return };
         for (codes, table) in &mut self.dimensions {
-            if table.rows >= context.thresholds().shrink(CUT_ROWS_MIN)
+            if codes.runs().map_or(0, Runs::count).max(table.rows) >= context.thresholds().shrink(CUT_ROWS_MIN)
                 && let Some((runs, used)) = codes.cut((&rows, self.rows), table.rows)
             {
-                (*codes, *table) = (runs.into(), table.take(&used));
+                *codes = runs.into();
+                used.into_iter().for_each(|used| *table = table.take(&used));
             }
         }
     }

@@ -45,7 +45,9 @@ impl Frame {
     /// Those of the rows that are left.
     pub fn tiles(&self) -> Tiles<'_> {
         match &self.kept {
-            Some(kept) if (self.rows - kept.count) * GAPS_ONE_IN > self.rows => Tiles::only(&kept.strips),
+            Some(kept) if (self.rows - kept.count) * GAPS_ONE_IN > self.rows || kept.is_one_range() => {
+                Tiles::only(&kept.strips)
+            }
             Some(kept) if kept.count < self.rows => Tiles::around(&kept.strips, self.rows),
             _ => Tiles::all(self.rows),
         }

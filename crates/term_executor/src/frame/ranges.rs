@@ -136,7 +136,9 @@ impl RangeTest {
             let slots = lanes::map(values, |value| value as u32 % SIEVE_SLOTS as u32);
             self.sieve.get_or_init(|| self.make_sieve()).take(&slots)
         } else {
-            BooleanBuffer::new_set(values.len())
+            let within = |&(low, high): &(i64, i64)| lanes::test(values, move |value| (low <= value) & (value <= high));
+            let inside = near.iter().map(within).reduce(|a, b| &a | &b).expect("there are some");
+            return inside.set_slices().for_each(|(start, end)| report(start..end));
         };
         candidates.set_indices().filter(is_inside).for_each(|row| report(row..row + 1));
     }
