@@ -35,6 +35,11 @@ impl<'a> Selection<'a> {
         }
     }
 
+    /// Whether some scan has no conditions.
+    pub fn is_whole(&self) -> bool {
+        self.scans.iter().any(|scan| scan.conditions.is_empty())
+    }
+
     /// Whether it may hold one of some rows, given the bounds of their column at each position.
     pub fn may_overlap(&self, bounds: &dyn Fn(usize) -> Bounds) -> bool {
         self.scans.iter().any(|scan| {

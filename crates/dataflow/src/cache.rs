@@ -1,7 +1,7 @@
 //! What a node has computed from captures, and could compute again.
 //!
 //! Every value belongs to one manifest, and goes when no name stands for that any more (`warm`). So nothing here outlives
-//! a refresh, a drop or a purge. None of it is on a disk. Under the quota, what was used longest ago goes first.
+//! a refresh, a drop or a purge. None of it is on a disk. Under the quota, what nobody has wanted goes first, and then what was used longest ago.
 
 use std::any::{Any, TypeId};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -85,6 +85,8 @@ struct Entry {
     value: Arc<dyn Any + Send + Sync>,
     bytes: usize,
     used: Instant,
+    /// False for one that was made ahead, until it is used.
+    is_wanted: bool,
 }
 
 fn slot<T: 'static>(key: &Key) -> Slot {
@@ -117,18 +119,23 @@ impl Cache {
         self.quota_bytes
     }
 
-    /// What a value can have without displacing any that was used in the last while.
-    pub(crate) fn spare_bytes(&self, lately: Duration) -> usize {
+    /// What a value can have without displacing any that was used in the last while. One that `is_wanted` displaces all that are not.
+    pub(crate) fn spare_bytes(&self, lately: Duration, is_wanted: bool) -> usize {
         let state = self.state.lock();
-        let in_use = state.entries.values().filter(|entry| entry.used.elapsed() < lately);
-        (self.quota_bytes / 8 * 7).saturating_sub(in_use.map(|entry| entry.bytes).sum())
+        let stays = |entry: &&Entry| entry.used.elapsed() < lately && (entry.is_wanted || !is_wanted);
+        (self.quota_bytes / 8 * 7).saturating_sub(state.entries.values().filter(stays).map(|entry| entry.bytes).sum())
     }
 
     pub fn get<T: Send + Sync + 'static>(&self, key: &Key) -> Option<Arc<T>> {
         let mut state = self.state.lock();
         let entry = state.entries.get_mut(&slot::<T>(key))?;
-        entry.used = Instant::now();
+        (entry.used, entry.is_wanted) = (Instant::now(), true);
         Some(entry.value())
+    }
+
+    /// The same, and whether it is wanted. This counts as no use of it.
+    pub(crate) fn peek<T: Send + Sync + 'static>(&self, key: &Key) -> Option<(Arc<T>, bool)> {
+        self.state.lock().entries.get(&slot::<T>(key)).map(|entry| (entry.value(), entry.is_wanted))
     }
 
     /// A manifest's values of one type. This counts as no use of them.
@@ -154,17 +161,22 @@ impl Cache {
 
     /// Keeps a value that holds so many bytes, in place of any other.
     pub fn insert<T: Send + Sync + 'static>(&self, key: Key, value: Arc<T>, bytes: usize) {
+        self.insert_as(key, value, bytes, true);
+    }
+
+    pub(crate) fn insert_as<T: Send + Sync + 'static>(&self, key: Key, value: Arc<T>, bytes: usize, is_wanted: bool) {
         let bytes = bytes + ENTRY_BYTES;
         if bytes > self.quota_bytes {
             return;
         }
         let mut state = self.state.lock();
+        state.remove(&slot::<T>(&key));
         if state.bytes + bytes > self.quota_bytes {
             // With some room to spare, so that not every value has all the others sorted.
             state.shrink_to((self.quota_bytes / 8 * 7).saturating_sub(bytes));
         }
-        let replaced = state.entries.insert(slot::<T>(&key), Entry { value, bytes, used: Instant::now() });
-        state.count(bytes, replaced);
+        state.entries.insert(slot::<T>(&key), Entry { value, bytes, used: Instant::now(), is_wanted });
+        state.count(bytes, None);
         if !state.current.contains(&key.manifest) {
             self.doubted.notify_one();
         }
@@ -243,7 +255,8 @@ impl State {
     }
 
     fn shrink_to(&mut self, bytes_max: usize) {
-        let mut newest_first = Vec::from_iter(self.entries.iter().map(|(slot, entry)| (entry.used, *slot)));
+        let mut newest_first =
+            Vec::from_iter(self.entries.iter().map(|(slot, entry)| ((entry.is_wanted, entry.used), *slot)));
         newest_first.sort_unstable_by(|a, b| b.cmp(a));
         while self.bytes > bytes_max
             && let Some((_, slot)) = newest_first.pop()

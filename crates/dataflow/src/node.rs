@@ -20,6 +20,7 @@ use crate::open_terms::OpenTerms;
 use crate::pools::{PriorityPools, Queue};
 use crate::stand_in::StandIns;
 use crate::warm::Asked;
+use crate::wired::Companies;
 
 /// That one node coordinates. Each has every node hold up to an eighth of its memory.
 const MAX_SHUFFLES: usize = 2;
@@ -60,6 +61,7 @@ pub struct Node {
     pub lakes: Arc<Lakes>,
     pub reservations: Arc<tables::Reservations>,
     pub(crate) asked: Asked,
+    pub(crate) companies: Companies,
     pub(crate) table_executor: table_executor::Executor,
     pub(crate) open_terms: OpenTerms,
     pub(crate) shuffles: Queue,
@@ -85,6 +87,7 @@ impl Node {
             lakes: Arc::new(Lakes::new(stores, share(1))),
             reservations: Arc::default(),
             asked: Asked::default(),
+            companies: Companies::default(),
             table_executor: table_executor::Executor::new(share(5), scratch)?,
             open_terms: OpenTerms::new(share(6)),
             shuffles: Queue::new(

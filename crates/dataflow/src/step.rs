@@ -4,6 +4,7 @@
 mod opened;
 mod request;
 mod runs;
+mod small_tables;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -40,7 +41,7 @@ const JOB_BYTES_MIN: usize = 8 << 10;
 pub enum Executor {
     /// DataFusion. It reads anything, and spills.
     Tables,
-    /// [`term_executor`]. It leaves to the other a stage that it cannot read, and operators that it declines.
+    /// [`term_executor`]. It leaves to the other a stage that reads a large table, and operators that it declines.
     Terms,
 }
 

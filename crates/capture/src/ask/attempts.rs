@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use std::time::Instant;
 
 use algebra::Plan;
-use dataflow::{Executor, Flow, Inputs};
+use dataflow::{Executor, Flow, Input, Inputs};
 use exact::{Code, Error, Result};
 use fallback::Fallback;
 use futures::future::{join, try_join, try_join_all};
@@ -27,7 +27,7 @@ use super::{narrow, rerun};
 use crate::cost_context;
 use crate::levels::{self, Circuits, Levels, Standing, Wanted};
 
-/// Above this many rows of tables, a plan is work for the table executor, which also gives it a lower priority.
+/// Above this many rows of tables on one node, a plan is work for the table executor, which also gives it a lower priority.
 const TABLE_ROWS_FEW: u64 = 1_000_000;
 
 /// How one capture was answered.
@@ -99,6 +99,7 @@ pub(super) async fn answer_keeping(
         care: Care::None,
         may_lose_levels: true,
         is_long: false,
+        is_subquery: database.is_for_subquery && database.captured.is_some(),
     };
     let mut verdicts = try_join_all(asked.iter().map(|asked| presume(call, asked))).await?;
     let mut wanted = vec![];
@@ -271,6 +272,8 @@ struct BoundSelect<'a> {
     may_lose_levels: bool,
     /// Whether its rows have proved too many for the term executor, which gathers them all at once.
     is_long: bool,
+    /// Whether it is one of a scenario for a capture.
+    is_subquery: bool,
 }
 
 impl BoundSelect<'_> {
@@ -280,9 +283,9 @@ impl BoundSelect<'_> {
         self.care != Care::Gated && plans.any(Plan::has_failing_subquery)
     }
 
-    /// Whether it may have been on the term executor, as a rerun of few rows is too.
+    /// Whether it may have been on the term executor.
     fn may_turn_to_tables(&self) -> bool {
-        !self.is_long && self.call.settings.fast_paths() && !self.asked.is_empty()
+        !self.is_long && self.call.settings.fast_paths() && (!self.asked.is_empty() || self.is_subquery)
     }
 
     /// What came of running the plan, and whether all of it was plain. The outer error is of planning, and is final.
@@ -337,7 +340,8 @@ impl BoundSelect<'_> {
 
     async fn answer(&self, plan: Plan, inputs: Inputs, methods: Vec<Method>, is_plain: bool) -> Result<Answered> {
         let (kept, began) = (self.keeps_plan.then(|| (plan.clone(), inputs.clone())), Instant::now());
-        let flow = self.run(plan, inputs, is_plain).await?;
+        let is_rerun = methods.iter().any(|method| matches!(method, Method::Rerun(_)));
+        let flow = self.run(plan, inputs, is_plain, is_rerun).await?;
         Ok(Answered { flow, methods, plan: kept, began })
     }
 
@@ -358,16 +362,16 @@ impl BoundSelect<'_> {
         Ok(Evaluated { inputs: levels.inputs(evaluation.plan.sources()), evaluation, circuits })
     }
 
-    async fn run(&self, plan: Plan, inputs: Inputs, is_plain: bool) -> Result<Flow> {
+    async fn run(&self, plan: Plan, inputs: Inputs, is_plain: bool, is_rerun: bool) -> Result<Flow> {
         let dataflow = &self.call.dataflow;
         let of_tables = inputs.iter().filter(|(source, _)| matches!(source, algebra::Source::Named(_)));
-        let is_for_terms =
-            !self.asked.is_empty() && of_tables.map(|(_, input)| input.rows()).sum::<u64>() <= TABLE_ROWS_FEW;
-        let executor = if is_for_terms && !self.is_long && self.call.settings.fast_paths() {
-            Executor::Terms
-        } else {
-            Executor::Tables
+        let nodes = |input: &Input| match input.relation() {
+            Some(table) if !table.is_replicated() => dataflow.cluster.node_count().max(1) as u64,
+            _ => 1,
         };
+        let are_few = of_tables.map(|(_, input)| input.rows() / nodes(input)).sum::<u64>() <= TABLE_ROWS_FEW;
+        let executor =
+            if are_few && !is_rerun && self.may_turn_to_tables() { Executor::Terms } else { Executor::Tables };
         let mut flow = dataflow.run_or_gather(plan, inputs, executor).await?;
         if is_plain {
             return if self.may_need_gates() { flow.begun().await } else { Ok(flow) };

@@ -60,7 +60,7 @@ pub(crate) struct Database<'a> {
     /// The capture's table that a statement is joining to others, if it reads only columns that a `BY` names.
     being_joined: Option<&'a str>,
     /// Whether the plans that read it are a statement's subqueries.
-    is_for_subquery: bool,
+    pub(super) is_for_subquery: bool,
 }
 
 impl<'a> Database<'a> {

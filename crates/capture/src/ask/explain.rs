@@ -112,7 +112,7 @@ fn stage_text(number: usize, stage: &StageRun, tally: &Tally) -> String {
     let ways = Vec::from_iter(ways.into_iter().flatten());
     let how = if ways.is_empty() { "too small for a circuit".into() } else { format!("by {}", ways.join(" and ")) };
     let behind = (tally.behind > 0).then(|| format!(", {} behind", counted(tally.behind as usize, "term")));
-    let how = how + &behind.unwrap_or_default();
+    let how = how + &behind.unwrap_or_default() + if tally.shared > 0 { ", shared with another statement" } else { "" };
     format!("Open stage {number}, {}, {how}", if stage.is_for_each_shard { "for each shard" } else { "once" })
 }
 

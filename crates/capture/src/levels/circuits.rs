@@ -96,7 +96,7 @@ impl Levels<'_> {
 
 impl Building {
     async fn build(&self) -> Result<()> {
-        self.dataflow.build_circuits(&self.wiring, &self.inputs, &self.parameters, Extent::Everywhere).await
+        self.dataflow.build_circuits(&self.wiring, &self.inputs, &self.parameters, Extent::Wanted).await
     }
 }
 
@@ -125,6 +125,10 @@ impl Circuits {
         let stages = self.stages.as_deref().unwrap_or_default();
         if stages.iter().any(StageRun::was_answered_by_circuit) {
             metrics::counter!("whatif_wired_scenarios_total").increment(1);
+        }
+        let lack = self.stages.as_ref().err().copied().or_else(|| stages.iter().find_map(StageRun::lack));
+        if let Some(reason) = lack.filter(|reason| *reason != Unwired::Needless) {
+            metrics::counter!("whatif_unwired_scenarios_total", "reason" => reason.label()).increment(1);
         }
         let has_missed = matches!(self.stages, Err(Unwired::NotBuilt)) || stages.iter().any(StageRun::wants_building);
         let building = self.building.take().filter(|_| has_missed)?;
@@ -176,7 +180,8 @@ pub(super) async fn prepare(
     tables: &(dyn Fn(u32) -> Input + Sync),
 ) -> Result<()> {
     let awaited = Dataflow { is_awaited: true, ..dataflow.clone() };
-    build_circuits(&awaited, found, polynomials, tables, Extent::Everywhere).await
+    let extent = if polynomials.has_cached_level() { Extent::Wanted } else { Extent::Everywhere };
+    build_circuits(&awaited, found, polynomials, tables, extent).await
 }
 
 /// Begins on this node's own circuits of a capture whose terms it has just opened.

@@ -101,6 +101,12 @@ impl Step {
         if relation.external.is_some() {
             return self.scan_external(source, relation, shards).map(Opened::Scan);
         }
+        if relation.format == Format::Parquet
+            && self.has_small_tables(shards)
+            && let Some(rows) = self.small_table(source, shards, permit).await?
+        {
+            return Ok(rows);
+        }
         let mut files = relation.files_for(cluster, shards).await?;
         if let Some(portion) = self.portion.as_ref().filter(|portion| portion.of.contains(source)) {
             files = portion.among(files);

@@ -118,7 +118,7 @@ impl StepRequest {
         }
         let StepRequest { plan, executor, priority, is_short, thresholds, portion, wire, .. } = self;
         let fills_cache = dataflow.fills_cache || wire.as_ref().is_some_and(|wire| wire.builds());
-        Ok(Step {
+        let step = Step {
             dataflow: Dataflow { thresholds, fills_cache, ..dataflow.clone() },
             plan,
             inputs: Arc::new(inputs),
@@ -129,6 +129,8 @@ impl StepRequest {
             portion,
             versions: vec![],
             wire,
-        })
+        };
+        step.seek_company();
+        Ok(step)
     }
 }

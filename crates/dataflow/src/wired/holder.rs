@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use term_executor::{Answer, Limits, Trace};
 
 use super::Unwired;
-use super::kept::{Kept, StageKey, Standing, forebears, kin, room_bytes, standing};
+use super::company::{Company, Shared};
+use super::kept::{Kept, StageKey, Standing, forebears, is_wanted, kin, room_bytes, standing};
 use super::ready::Ready;
 use crate::budget::Held;
 use crate::cache::Key;
@@ -29,6 +30,8 @@ use crate::step::{Started, Step};
 
 /// A node's shards get a further circuit, and so a further core, for each so many terms.
 const RUN_TERMS_MIN: u64 = 250_000;
+/// While it is built, a circuit may take so many times what it is to keep.
+const BUILDING_TIMES: usize = 3;
 /// However far the thresholds shrink, a scenario has this much memory in a circuit.
 const ANSWER_BYTES_MIN: usize = 256 << 10;
 
@@ -42,14 +45,18 @@ pub(crate) struct Wire {
     /// Of this node's runs, and of those that others have told it of.
     #[serde(skip)]
     pub tally: Mutex<Tally>,
+    #[serde(skip)]
+    company: OnceLock<Arc<Company>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Aim {
     Answer,
-    /// The edits are the baseline's. It gives no rows.
-    Build,
-    BuildAndRun,
+    /// The edits are the baseline's. It gives rows only if it `is_read`.
+    Build {
+        is_read: bool,
+        is_wanted: bool,
+    },
 }
 
 /// How the runs of an open stage went. One that was hedged may count twice.
@@ -57,6 +64,8 @@ pub(super) enum Aim {
 pub struct Tally {
     /// By a circuit.
     pub answered: u32,
+    /// Those of them whose rows another statement has computed.
+    pub shared: u32,
     /// Scanned, since theirs is not built yet.
     pub missing: u32,
     /// Scanned, since it cannot be built, or the scenario did not fit in it.
@@ -78,6 +87,7 @@ impl Tally {
 
     pub(crate) fn add(&mut self, other: Tally) {
         self.answered += other.answered;
+        self.shared += other.shared;
         self.missing += other.missing;
         self.refused += other.refused;
         self.behind += other.behind;
@@ -89,7 +99,7 @@ impl Tally {
 
 impl Wire {
     pub(super) fn new(key: Option<StageKey>, edits: Arc<Edits>, aim: Aim) -> Wire {
-        Wire { key, edits, aim, tally: Mutex::default() }
+        Wire { key, edits, aim, tally: Mutex::default(), company: OnceLock::new() }
     }
 
     /// The same, but for its tally.
@@ -166,25 +176,35 @@ impl Wire {
             standing = self.build((stage, key), step, shards, cached.clone()).boxed().await?;
         }
         let ready = match standing {
-            _ if self.aim == Aim::Build => {
+            _ if matches!(self.aim, Aim::Build { is_read: false, .. }) => {
                 return Ok(Some(Answer { batch: batch_of(&step.types(), &[]), trace: Trace::default() }));
             }
             Standing::Ready(ready) => ready,
             Standing::Missing => return Ok(self.note("missing", |tally| tally.missing += 1)),
             Standing::Refused(_) => return Ok(self.note("refused", |tally| tally.refused += 1)),
         };
-        let (edits, limits) = (step.edits_for(&self.edits, shards).await?, step.circuit_limits());
-        let leaves = ready.leaves(step, shards, cached).await?;
-        let (behind, is_worn) = (ready.terms_behind(), !self.builds() && ready.pay());
-        let work = move || match ready.answer(&edits, &leaves, limits) {
-            Err(error) if error.code == Code::OUT_OF_MEMORY && error.cause() == Cause::TooLarge => Ok(None),
-            answered => answered.map(Some),
+        let (node, behind) = (&step.dataflow.node, ready.terms_behind());
+        let is_worn = !self.builds() && node.circuits.get::<Kept>(&key).is_some() && ready.pay();
+        let computing = async {
+            let (edits, limits) = (step.edits_for(&self.edits, shards).await?, step.circuit_limits());
+            let leaves = ready.leaves(step, shards, cached).await?;
+            step.compute(shards, permit, move || ready.answer(&edits, &leaves, limits)).await
         };
-        let Some((batch, report)) = step.compute(shards, permit, work).await? else {
-            return Ok(self.note("too_large", |tally| tally.refused += 1));
+        let rows = match self.company.get() {
+            Some(company) => company.rows(key, permit.is_none(), &node.transit, computing).await,
+            None => computing.await.map(|(batch, report)| Shared::Own(batch, report)),
         };
-        let trace = report.trace.clone();
-        self.note("answered", |tally| tally.add(Tally { answered: 1, behind, is_worn, report, ..Tally::default() }));
+        let (batch, report, shared) = match rows {
+            Ok(Shared::Own(batch, report)) => (batch, report, 0),
+            Ok(Shared::Taken(batch, report)) => (batch, report, 1),
+            Err(error) if error.code == Code::OUT_OF_MEMORY && error.cause() == Cause::TooLarge => {
+                return Ok(self.note("too_large", |tally| tally.refused += 1));
+            }
+            Err(error) => return Err(error),
+        };
+        let (trace, own) =
+            (report.trace.clone(), Tally { answered: 1, shared, behind, is_worn, report, ..Tally::default() });
+        self.note(if shared > 0 { "shared" } else { "answered" }, |tally| tally.add(own));
         Ok(Some(Answer { batch, trace }))
     }
 
@@ -212,6 +232,7 @@ impl Wire {
         let (Standing::Missing, Some(Ok(other))) = (&known, kin.first().map(|(_, it)| &it.outcome)) else {
             return Ok(known);
         };
+        let is_wanted = is_wanted(circuits, &kin[0].0);
         let followed = match other.follow(step, shards, permit).await {
             Err(error) if Fallback::Uncached.answers(&error) => None,
             followed => followed?,
@@ -224,7 +245,9 @@ impl Wire {
             }
         }
         Ok(match (standing(circuits, &key), followed) {
-            (Standing::Missing, Some(ready)) => keep((stage, key), step, shards, (Ok(Arc::new(ready)), "followed"), 0),
+            (Standing::Missing, Some(ready)) => {
+                keep((stage, key), step, shards, (Ok(Arc::new(ready)), "followed"), (0, is_wanted))
+            }
             (known, _) => known,
         })
     }
@@ -241,14 +264,17 @@ impl Wire {
         }
         let circuits = &step.dataflow.node.circuits;
         let _turn = circuits.turn(key).await;
+        let is_wanted = matches!(self.aim, Aim::Build { is_wanted: true, .. }) || is_wanted(circuits, &key);
         let room_bytes = match standing(circuits, &key) {
             known if !wants_building(&known) => return Ok(known),
-            Standing::Ready(worn) => room_bytes(circuits, worn.size_bytes()),
-            _ => room_bytes(circuits, 0),
+            Standing::Ready(worn) => room_bytes(circuits, worn.size_bytes(), is_wanted),
+            _ => room_bytes(circuits, 0, is_wanted),
         };
-        let limits = Limits { memory_bytes: room_bytes, thresholds: step.dataflow.thresholds };
+        let memory_bytes = (room_bytes * BUILDING_TIMES).min(circuits.quota_bytes());
+        let limits = Limits { memory_bytes, thresholds: step.dataflow.thresholds };
         let leaves = step.leaves(shards, cached).await?;
         let (outcome, bug) = match Ready::build(step, shards, self.edits.clone(), leaves, limits).await {
+            Ok(ready) if ready.size_bytes() > room_bytes => ((Err(Unwired::TooLarge), "too_large"), None),
             Ok(ready) => ((Ok(Arc::new(ready)), "built"), None),
             Err(error) if error.cause() == Cause::TooLarge => ((Err(Unwired::TooLarge), "too_large"), None),
             Err(error) if Fallback::Uncached.answers(&error) => ((Err(Unwired::BaselineFails), "failed"), None),
@@ -260,7 +286,7 @@ impl Wire {
             Err(error) => return Err(error),
         };
         forebears(circuits, &stage, shards).iter().for_each(|(key, _)| circuits.remove::<Kept>(key));
-        let standing = keep((stage, key), step, shards, outcome, room_bytes);
+        let standing = keep((stage, key), step, shards, outcome, (room_bytes, is_wanted));
         bug.map_or(Ok(standing), Err)
     }
 }
@@ -279,7 +305,7 @@ fn keep(
     step: &Step,
     shards: &[Shard],
     (outcome, label): (Result<Arc<Ready>, Unwired>, &'static str),
-    room_bytes: usize,
+    (room_bytes, is_wanted): (usize, bool),
 ) -> Standing {
     let name = |input: &Input| {
         if let Input::Committed(found, _) = input { Some(found.entry.table.name.clone()) } else { None }
@@ -288,12 +314,20 @@ fn keep(
     let kept =
         Arc::new(Kept { stage, shards: shards.to_vec(), outcome, room_bytes, name, outdated_at: OnceLock::new() });
     let circuits = &step.dataflow.node.circuits;
-    circuits.insert(key, kept.clone(), kept.size_bytes());
+    circuits.insert_as(key, kept.clone(), kept.size_bytes(), is_wanted);
     metrics::counter!("whatif_circuit_builds_total", "outcome" => label).increment(1);
     kept.standing(circuits)
 }
 
 impl Step {
+    /// From now on it shares its circuits' rows with the statements that ask the same. To be called before it waits in any line.
+    pub(crate) fn seek_company(&self) {
+        let Some(wire) = self.wire.as_ref().filter(|wire| !wire.builds()) else { return };
+        if let Some(stage) = wire.key.filter(|_| self.inputs.values().all(|input| input.relation().is_some())) {
+            wire.company.get_or_init(|| self.dataflow.node.companies.join(stage.key, &wire.edits));
+        }
+    }
+
     pub(super) fn circuit_limits(&self) -> Limits {
         let limits = self.limits();
         Limits { memory_bytes: limits.memory_bytes.max(ANSWER_BYTES_MIN), ..limits }

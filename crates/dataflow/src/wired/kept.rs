@@ -57,13 +57,18 @@ impl StageKey {
     }
 }
 
-/// What a new circuit may take.
-pub(super) fn room_bytes(circuits: &Cache, replaced_bytes: usize) -> usize {
-    (circuits.spare_bytes(GIVES_WAY_AFTER) + replaced_bytes).min(circuits.quota_bytes() / 2)
+/// What a new circuit may take. It `is_wanted` if a scenario has had to do without.
+pub(super) fn room_bytes(circuits: &Cache, replaced_bytes: usize, is_wanted: bool) -> usize {
+    (circuits.spare_bytes(GIVES_WAY_AFTER, is_wanted) + replaced_bytes).min(circuits.quota_bytes() / 2)
 }
 
 pub(super) fn standing(circuits: &Cache, key: &Key) -> Standing {
-    circuits.get::<Kept>(key).map_or(Standing::Missing, |kept| kept.standing(circuits))
+    circuits.peek::<Kept>(key).map_or(Standing::Missing, |(kept, _)| kept.standing(circuits))
+}
+
+/// Whether a scenario has wanted it, or the circuit that it was made of.
+pub(super) fn is_wanted(circuits: &Cache, key: &Key) -> bool {
+    circuits.peek::<Kept>(key).is_some_and(|(_, is_wanted)| is_wanted)
 }
 
 /// Other versions' circuits for the same stage and shards, the newest first.
@@ -87,7 +92,7 @@ impl Kept {
     pub fn standing(&self, circuits: &Cache) -> Standing {
         match &self.outcome {
             Ok(ready) => Standing::Ready(ready.clone()),
-            Err(Unwired::TooLarge) if room_bytes(circuits, 0) / 2 > self.room_bytes => Standing::Missing,
+            Err(Unwired::TooLarge) if room_bytes(circuits, 0, true) / 2 > self.room_bytes => Standing::Missing,
             Err(reason) => Standing::Refused(*reason),
         }
     }

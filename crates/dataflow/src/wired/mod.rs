@@ -14,6 +14,7 @@
 //! Circuits are built only by [a run of the baseline](Dataflow::build_circuits) through all stages. So the gathered rows that a later stage
 //! is built from are the baseline's too, and no scenario leaves anything behind. A refresh is followed wherever it is first met (`ready`, `kept`).
 
+mod company;
 mod holder;
 mod kept;
 mod ready;
@@ -29,6 +30,7 @@ use fallback::Fallback;
 use tables::{Format, Relation};
 use term_executor::Summary;
 
+pub(crate) use self::company::Companies;
 use self::holder::Aim;
 pub use self::holder::Tally;
 pub(crate) use self::holder::Wire;
@@ -89,6 +91,8 @@ pub enum Unwired {
     TooLarge,
     BaselineFails,
     NotBuilt,
+    /// A holder has no room for it or for the scenario, or its baseline fails there.
+    Refused,
 }
 
 /// In the cache under a wiring's key.
@@ -97,6 +101,8 @@ struct BaselineFails;
 /// Where circuits are to be built.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Extent {
+    /// Everywhere, for scenarios that have come. They displace those that none has asked.
+    Wanted,
     Everywhere,
     /// Just those that this node is asked for first, and that need no other stage's rows. That takes no message.
     Here,
@@ -135,6 +141,12 @@ impl StageRun {
     pub fn wants_building(&self) -> bool {
         let tally = self.wire.tally.lock();
         tally.missing > 0 || tally.is_worn
+    }
+
+    /// Why some of its terms were scanned, if any were.
+    pub fn lack(&self) -> Option<Unwired> {
+        let tally = self.wire.tally.lock();
+        (tally.missing > 0).then_some(Unwired::NotBuilt).or((tally.refused > 0).then_some(Unwired::Refused))
     }
 
     pub fn was_answered_by_circuit(&self) -> bool {
@@ -242,6 +254,7 @@ impl Dataflow {
             if stage.runs != Runs::Once {
                 step = step.with_foreign_lists().await?;
             }
+            step.seek_company();
             let wire = step.wire.clone().expect("it is open");
             let (is_last, is_for_each_shard) = (stages.len() + 1 == wiring.stages.len(), stage.runs != Runs::Once);
             if is_last && !is_for_each_shard && wire.key.is_none() {
@@ -286,16 +299,17 @@ impl Dataflow {
         }
         let (filling, mut inputs) = (Dataflow { fills_cache: true, ..self.clone() }, inputs.clone());
         let edits = Arc::new(Edits { parameters: parameters.to_vec(), ..Edits::default() });
-        let extent = if self.cluster.node_count() == 1 { Extent::Everywhere } else { extent };
+        let (is_wanted, is_everywhere) =
+            (extent == Extent::Wanted, extent != Extent::Here || self.cluster.node_count() == 1);
         for (stage, number) in wiring.stages.iter().zip(0..) {
-            let is_read = extent == Extent::Everywhere && number as usize + 1 < wiring.stages.len();
-            let step = stage.step(&filling, &inputs, &edits, if is_read { Aim::BuildAndRun } else { Aim::Build });
+            let is_read = is_everywhere && number as usize + 1 < wiring.stages.len();
+            let step = stage.step(&filling, &inputs, &edits, Aim::Build { is_read, is_wanted });
             let step = if self.is_awaited { step } else { step.in_background() };
             let lacks_rows =
                 stage.plan.sources().iter().any(|it| matches!(it, Source::Stage(_)) && !inputs.contains_key(it));
-            let built = match extent {
+            let built = match stage.runs {
                 _ if lacks_rows || (!is_read && step.wires().all(|wire| wire.key.is_none())) => Ok(()),
-                Extent::Here if stage.runs != Runs::Once => {
+                Runs::PerShard { .. } if !is_everywhere => {
                     let first = self.cluster.held_shards().into_iter().filter(|(_, rank)| *rank == 0);
                     step.collect_runs(&Vec::from_iter(first.map(|(shard, _)| shard)), None).await.map(drop)
                 }
@@ -378,6 +392,20 @@ fn describe(plan: &Plan, distribution: Distribution, sources: &Sources) -> Relat
     relation
 }
 
+impl Unwired {
+    /// For a metric.
+    pub fn label(self) -> &'static str {
+        match self {
+            Unwired::Needless => "needless",
+            Unwired::Shuffles => "shuffles",
+            Unwired::TooLarge => "too_large",
+            Unwired::BaselineFails => "failed",
+            Unwired::NotBuilt => "missing",
+            Unwired::Refused => "refused",
+        }
+    }
+}
+
 impl fmt::Display for Unwired {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
@@ -386,6 +414,7 @@ impl fmt::Display for Unwired {
             Unwired::TooLarge => "there is no room for its circuit",
             Unwired::BaselineFails => "its baseline cannot be computed",
             Unwired::NotBuilt => "its circuit is not built yet",
+            Unwired::Refused => "no circuit can spare it",
         })
     }
 }

@@ -120,6 +120,11 @@ impl Polynomials {
         (residual, *digest.get(|| digest_of(residual)))
     }
 
+    /// Whether a level was added on demand.
+    pub fn has_cached_level(&self) -> bool {
+        self.cached.is_some()
+    }
+
     /// The cached level if there is one, or else those that serve some scenario, the smallest first.
     pub fn levels_to_prepare(&self) -> Vec<usize> {
         let serves = |level: &usize| self.smallest_committed(&self.levels[*level].live) == *level;

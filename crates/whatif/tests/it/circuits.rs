@@ -240,3 +240,118 @@ fn a_circuit_does_not_outlive_a_purge() -> Result<()> {
     eventually("it goes", || metric(&http, "whatif_circuit_bytes") == 0.0);
     Ok(())
 }
+
+#[test]
+fn statements_that_ask_one_scenario_at_once_share_its_rows() -> Result<()> {
+    const SHARED: &str = "whatif_circuit_runs_total{outcome=\"shared\"}";
+    let (mut star, http) = with_metrics()?;
+    star.capture(BILLS, "UPDATE f SET x")?;
+    star.service.restart_with(0, &[("FAILPOINTS", "statement::terms=sleep(200)")])?;
+    star.reconnect()?;
+    let statement = |x| format!("UPDATE f SET x = {x} WHERE id < 50");
+    eventually("it is wired", || is_all_wired(&analyzed(&mut star, &statement(1), "SELECT * FROM c").unwrap()));
+    let at_once = |values: [u32; 3]| {
+        std::thread::scope(|scope| {
+            for (x, fold) in values.into_iter().zip(["sum", "max", "min"]) {
+                let mut client = crate::governing::connect(&star.service, 0);
+                scope.spawn(move || {
+                    client.execute("SET level_cache = off").unwrap();
+                    let [answer, rerun] = [String::new(), format!("WITH c AS ({BILLS})")].map(|with| {
+                        client.execute(&format!("WHAT IF ({}) {with} SELECT {fold}(bill) FROM c", statement(x)))
+                    });
+                    assert!(answer.unwrap().equals(&rerun.unwrap(), false), "{x}, {fold}");
+                });
+            }
+        })
+    };
+    at_once([1, 2, 3]);
+    assert_eq!(metric(&http, SHARED), 0.0, "another scenario's rows were taken, or an earlier statement's");
+    eventually("rows are shared", || {
+        at_once([7, 7, 8]);
+        metric(&http, SHARED) > 0.0
+    });
+    Ok(())
+}
+
+#[test]
+fn a_small_table_beside_a_scenario_is_read_by_the_term_executor_in_its_latest_version() -> Result<()> {
+    for nodes in [1, 3] {
+        let mut star = Star::on(nodes)?;
+        star.capture(BILLS, "UPDATE f SET x")?;
+        star.client.execute("CREATE TABLE today (a int, note text, was numeric) DISTRIBUTED BY (a)")?;
+        let select = "SELECT count(*), max(bill - was) FROM c JOIN today USING (a)";
+        for change in [
+            "INSERT INTO today SELECT a, 'n', bill FROM c",
+            "DELETE FROM today WHERE a % 3 = 0",
+            "UPDATE today SET was = 1",
+        ] {
+            star.client.execute(change)?;
+            for _ in 0..2 {
+                let [answer, rerun] = [select.to_owned(), format!("WITH c AS ({BILLS}) {select}")]
+                    .map(|select| star.client.execute(&format!("WHAT IF ({ONE_ROW}) {select}")).unwrap());
+                assert!(answer.equals(&rerun, false), "{change}");
+            }
+            let told = analyzed(&mut star, ONE_ROW, select)?;
+            assert!(!told.contains("table executor"), "{told}");
+        }
+    }
+    Ok(())
+}
+
+/// A node whose circuits may take 64 MiB.
+fn with_little_memory() -> Result<(Star, Http)> {
+    let (mut star, http) = with_metrics()?;
+    star.service.set_flag(0, "--memory-mib", "256");
+    star.service.restart(0)?;
+    star.reconnect()?;
+    star.client.execute("CREATE TABLE n DISTRIBUTED REPLICATED AS SELECT i, i AS w FROM generate_series(1, 500) i")?;
+    Ok((star, http))
+}
+
+/// So many for each row of `a`.
+fn with_many_groups(count: u32) -> String {
+    format!(
+        "SELECT max(total) FROM (SELECT a, i, sum(round(k * 1.7 / w, 2)) total FROM a, n WHERE i <= {count} GROUP BY 1, 2) t"
+    )
+}
+
+#[test]
+fn a_circuit_that_is_too_large_is_tried_once_and_its_scenarios_are_scanned() -> Result<()> {
+    let (mut star, http) = with_little_memory()?;
+    let query = with_many_groups(500);
+    star.capture(&query, "UPDATE a SET k; UPDATE n SET w")?;
+    let statements = "UPDATE a SET k = 50 WHERE a = 7; UPDATE n SET w = 2 WHERE i = 1";
+    let failures = || metric(&http, "whatif_circuit_builds_total{outcome=\"too_large\"}");
+    eventually("it is refused", || star.ask(&query, statements).unwrap().contains("no room"));
+    let before = failures();
+    assert!(star.ask(&query, statements)?.contains("no room"));
+    assert!(before > 0.0 && failures() == before);
+    assert!(metric(&http, "whatif_unwired_scenarios_total{reason=\"too_large\"}") > 0.0);
+    Ok(())
+}
+
+#[test]
+fn a_circuit_that_is_wanted_displaces_those_that_nobody_has_asked() -> Result<()> {
+    let (mut star, http) = with_little_memory()?;
+    let (query, statements) =
+        (with_many_groups(100), "UPDATE a SET k = 50 WHERE a = 7; UPDATE n SET w = 2 WHERE i = 1");
+    let builds = |outcome| metric(&http, &format!("whatif_circuit_builds_total{{outcome=\"{outcome}\"}}"));
+    for number in 0.. {
+        let before = builds("built") + builds("too_large");
+        star.client
+            .execute(&format!("CREATE CAPTURE idle{number} AS {query} ALLOW (UPDATE a SET k; UPDATE n SET w)"))?;
+        eventually("it is tried", || builds("built") + builds("too_large") > before);
+        assert!(number < 20, "they never fill the cache");
+        if builds("too_large") > 0.0 {
+            break;
+        }
+    }
+    star.capture(&query, "UPDATE a SET k; UPDATE n SET w")?;
+    assert_eq!(metric(&http, "whatif_circuit_evictions_total"), 0.0);
+    comes_to_be_wired(&mut star, &query, statements);
+    assert!(metric(&http, "whatif_circuit_evictions_total") > 0.0 && metric(&http, "whatif_circuit_bytes") < 64e6);
+    let [displaced, rerun] =
+        ["TABLE idle0", &query].map(|select| star.client.execute(&format!("WHAT IF ({statements}) {select}")));
+    assert!(displaced?.equals(&rerun?, false));
+    Ok(())
+}

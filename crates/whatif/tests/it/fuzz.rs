@@ -121,6 +121,11 @@ fn a_change_of_a_table_that_only_an_unused_view_reads() {
 }
 
 #[test]
+fn points_that_share_an_answer_without_rows() {
+    without_differences(1, 1, 65137..65138, Shapes { wide: true, ..Shapes::default() });
+}
+
+#[test]
 fn wide_changes_on_one_node() {
     agrees_with_postgresql(1, 5, 3150..3270, Shapes { wide: true, with_changes: true, ..Shapes::default() });
 }
