@@ -42,6 +42,7 @@ pub use evidence::Findings;
 use evidence::{Clue, Gathering};
 pub use outline::Outline;
 pub use report::{FurtherClues, Report, fields, jsonb_list};
+pub use safety::Difference;
 pub use search::{Branch, Search, Set};
 
 /// Which questions a plan is to serve.

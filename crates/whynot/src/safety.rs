@@ -5,18 +5,69 @@
 use std::cmp::Ordering;
 use std::collections::HashMap;
 
-use algebra::{Plan, Sources};
+use algebra::{Fresh, Plan, Sources};
 use exact::{Aggregate, Bounds, Column, Expr, Fold, Function, Type, Value};
 
 use crate::Relaxations;
 
+/// One column of a scan less another, such as the days of a month. Its range may be far narrower than theirs can show.
+pub struct Difference {
+    value: Expr,
+    /// Gives its least and its greatest value. It is the same plan wherever the same columns are subtracted.
+    pub extremes: Plan,
+}
+
+impl Difference {
+    /// Those in a plan that has no aliases.
+    pub fn all_in(plan: &Plan) -> Vec<Difference> {
+        let (mut scans, mut all) = (vec![], Vec::<Difference>::new());
+        plan.walk(&mut |operator| scans.extend(matches!(operator, Plan::Scan { .. }).then_some(operator)));
+        let mut note = |value: &Expr| {
+            if let Expr::Call { function: Function::Subtract, args, .. } = value
+                && let [Expr::Column(first), Expr::Column(second)] = args[..]
+                && let Some(scan) =
+                    scans.iter().find(|scan| [first, second].iter().all(|it| scan.columns().contains(it)))
+                && all.iter().all(|known| known.value != *value)
+            {
+                all.extend(extremes(scan, value).map(|extremes| Difference { value: value.clone(), extremes }));
+            }
+        };
+        plan.walk(&mut |operator| operator.exprs().into_iter().for_each(|expr| expr.walk(&mut note)));
+        all
+    }
+}
+
+fn extremes(scan: &Plan, value: &Expr) -> Option<Plan> {
+    let mut fresh = Fresh::after([scan]);
+    let ends = [Fold::Min, Fold::Max]
+        .map(|fold| Some((fresh.column(value.ty()), Aggregate::new(fold, value.clone(), false).ok()?)));
+    let plan = scan.clone().aggregate(vec![], ends.into_iter().collect::<Option<_>>()?);
+    Some(algebra::prune(plan).renumbered(&mut Fresh::default()))
+}
+
 impl Relaxations {
     /// Whether a relaxed plan, without its clues, and a question about its rows can fail on none. It errs towards no.
-    /// The statistics must hold of the very rows that are read.
-    pub fn is_sure_to_run(&self, plan: Plan, question: &Expr, sources: &Sources) -> bool {
+    /// The statistics must hold of the very rows that are read, and so must the ranges that were `measured`.
+    pub fn is_sure_to_run(
+        &self,
+        plan: Plan,
+        question: &Expr,
+        sources: &Sources,
+        measured: &[(Difference, (Value, Value))],
+    ) -> bool {
         let own = plan.columns()[..self.width].to_vec();
-        let plan = algebra::prune(self.judged(plan.keep(own), std::slice::from_ref(question)));
-        Ranges { sources, known: HashMap::new() }.most_rows(&plan).is_some()
+        let mut plan = algebra::prune(self.judged(plan.keep(own), std::slice::from_ref(question)));
+        let (mut fresh, mut known) = (Fresh::after([&plan]), HashMap::new());
+        for (Difference { value, .. }, range) in measured {
+            let name = fresh.column(value.ty());
+            known.insert(name, range.clone());
+            plan.walk_mut(&mut |operator| {
+                for expr in operator.exprs_mut() {
+                    expr.replace(&mut |part| (part == value).then(|| name.into()));
+                }
+            });
+        }
+        Ranges { sources, known }.most_rows(&plan).is_some()
     }
 }
 

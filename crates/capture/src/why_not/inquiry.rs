@@ -17,7 +17,7 @@ use provenance::{Evaluation, Polynomials, Valuation};
 use statement::Call;
 use tables::Found;
 use term_executor::Batch;
-use whynot::{Findings, Purpose, Relaxations, Set};
+use whynot::{Difference, Findings, Purpose, Relaxations, Set};
 
 use super::written;
 use crate::ask::{self, Asked};
@@ -26,6 +26,12 @@ use crate::stored::{Artefact, Capture, Kept};
 
 /// A conjunct of a question is narrow if it leaves one row in so many, of at least so many.
 const NARROW_ONE_IN: f64 = 1000.0;
+
+/// So many differences are measured for one plan.
+const DIFFERENCES_MAX: usize = 4;
+
+/// In the cache: the range of a [`Difference`], unless it has no value or fails on some row.
+struct Measured(Option<(Value, Value)>);
 
 /// In the cache, says that a plan over a capture's terms has run without an error.
 struct HasRun;
@@ -189,14 +195,37 @@ impl<'a> Inquiry<'a> {
             }
             _ => None,
         };
-        let runs = self.relaxations.is_sure_to_run(whole, question, &self.statistics())
-            || key.is_some_and(|key| cache.get::<HasRun>(&key).is_some());
+        let runs =
+            key.is_some_and(|key| cache.get::<HasRun>(&key).is_some()) || self.is_sure_to_run(whole, question).await?;
         let needs_rank = self.relaxations.outermost_limit().is_some_and(|limit| set.contains(limit));
         let findings = self.findings_among(set, question, runs && !needs_rank).await?;
         if let Some(key) = key.filter(|_| !runs) {
             cache.insert(key, Arc::new(HasRun), 0);
         }
         Ok(findings)
+    }
+
+    /// By the ranges of its columns, or else also by those of their differences, which take a scan of two columns once for each version.
+    async fn is_sure_to_run(&self, whole: Plan, question: &Expr) -> Result<bool> {
+        let (statistics, mut measured) = (self.statistics(), vec![]);
+        if self.relaxations.is_sure_to_run(whole.clone(), question, &statistics, &[]) {
+            return Ok(true);
+        }
+        let Reads::Terms(Found { snapshot: Some(snapshot), .. }, stored) = self.reads else { return Ok(false) };
+        let whole = algebra::without_aliases(whole);
+        for difference in Difference::all_in(&whole).into_iter().take(DIFFERENCES_MAX) {
+            let measuring = async {
+                let rows = async {
+                    ask::values(self.call, self.run(difference.extremes.clone(), &Inputs::new()).await?).await
+                };
+                let ends = unless_about_data(rows.await)?.and_then(|mut rows| rows.pop()?.into_iter().collect_tuple());
+                Ok((Measured(ends.filter(|(least, _): &(Value, Value)| !least.is_null())), 0))
+            };
+            let key = Key::new(snapshot.id(), &(stored.first, &difference.extremes));
+            let range = self.call.dataflow.node.cache.get_or_make(key, measuring).await?.0.clone();
+            measured.extend(range.map(|range| (difference, range)));
+        }
+        Ok(!measured.is_empty() && self.relaxations.is_sure_to_run(whole, question, &statistics, &measured))
     }
 
     /// What its rows show: all of them, or only those in question.
