@@ -19,6 +19,7 @@ mod sink;
 mod why_not;
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use algebra::Plan;
 use dataflow::{Executor, Stored, statistics};
@@ -38,6 +39,7 @@ pub(crate) use self::incremental::Patching;
 use self::incremental::{Followed, Previous};
 use crate::commit::{self, Intent, Making};
 use crate::doubts::Doubts;
+use crate::levels::Progress;
 use crate::stored::Capture;
 pub use accept::accept;
 pub use clone::clone;
@@ -305,6 +307,9 @@ async fn afresh(
 /// Builds the captures in turn, and commits them together.
 async fn make(call: &Call, all: Vec<Bound>) -> Result<()> {
     let names = Vec::from_iter(all.iter().map(|bound| bound.create.name.text.clone()));
+    let tables = all.iter().flat_map(|bound| bound.scope.stored.values());
+    let (began, rows) =
+        (Instant::now(), tables.filter_map(|it| it.entry.relations.first()).map(|it| it.statistics.rows).sum());
     // No other name is looked up from here on, so what is dropped during a long capture can give its space back.
     call.transaction.narrow_to(&Vec::from_iter(names.iter().map(String::as_str)));
 
@@ -331,17 +336,20 @@ async fn make(call: &Call, all: Vec<Bound>) -> Result<()> {
     let unmerged = Vec::from_iter(built.iter().map(|it| &it.0).filter(is_due).map(|it| it.entry.table.name.clone()));
     commit::publish(call, writes.remove(0), built).await?;
     unmerged.iter().for_each(|name| incremental::merge_later(call, name));
-    announce(call, &names);
+    let (progress, took) = (announce(call, &names), began.elapsed());
+    join_all(progress.iter().map(|own| own.await_first_needs(&call.dataflow, took, rows))).await;
     Ok(())
 }
 
 /// For captures that have just been committed.
-fn announce(call: &Call, names: &[String]) {
-    names.iter().for_each(|name| crate::levels::build_later(call.dataflow.detached(), name.clone()));
+fn announce(call: &Call, names: &[String]) -> Vec<Progress> {
+    let progress =
+        names.iter().map(|name| crate::levels::build_later(call.dataflow.detached(), name.clone())).collect();
     names.iter().for_each(|name| crate::levels::make_ahead(call, name));
     call.notice(match call.dataflow.cluster.losses_survived() {
         0 => "committed and synced; with so few nodes it does not survive the loss of one".to_owned(),
         1 => "committed; with so few nodes it survives the loss of one, not of two".to_owned(),
         _ => "committed in three copies; it survives the loss of any two nodes".to_owned(),
     });
+    progress
 }

@@ -8,7 +8,7 @@
 //! | once a scenario has had to do without one, or has found it worn | its coordinator | everywhere |
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cluster::Segment;
 use dataflow::{Dataflow, Extent, Input, Inputs, Key, Open, StageRun, Unwired, Wired, Wiring};
@@ -17,6 +17,7 @@ use futures::FutureExt;
 use provenance::{CostContext, Polynomials, Valuation, Want};
 use statement::{Call, LevelCache};
 use tables::{Found, from_cluster};
+use tokio_util::sync::CancellationToken;
 
 use super::{Attempt, Chore, Levels, Wanted, in_background};
 use crate::stored::{Capture, terms_among};
@@ -27,6 +28,10 @@ const NEGLIGIBLE_TERMS: u64 = 2000;
 const LIGHT_ONE_IN: u64 = 4;
 /// A sieve passes over all terms. If it leaves fewer than one in so many, that is much of the work.
 const SCATTERED_ONE_IN: u64 = 4;
+/// A capture that took longer than both of these waits for its circuits. Nothing interrupts it then, so that has a bound.
+const SLOW_FOR_ANY_ROWS: Duration = Duration::from_secs(2);
+const SLOW_FOR_A_ROW: Duration = Duration::from_micros(1);
+const AWAITED_MAX: Duration = Duration::from_secs(10);
 
 /// What circuits have done for one scenario.
 pub(crate) struct Circuits {
@@ -157,19 +162,50 @@ async fn build_circuits(
     Ok(())
 }
 
+/// How far the circuits of a capture that has just been committed have come. Either is also told if that has failed.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// This node's have followed its refresh.
+    followed: CancellationToken,
+    built: CancellationToken,
+}
+
+impl Progress {
+    /// Waits for what the first scenario needs, but no longer than the statement `took`, which read so many rows.
+    ///
+    /// To follow a refresh costs little. To build would add a fifth to most captures, whose first scenario can as well be a scan.
+    /// But one that was slow for its rows has a residual that is slow to scan.
+    pub async fn await_first_needs(&self, dataflow: &Dataflow, took: Duration, rows: u64) {
+        let rows_a_core = rows / (dataflow.cluster.node_count() * dataflow.node.cores).max(1) as u64;
+        let is_slow = took > SLOW_FOR_ANY_ROWS.max(SLOW_FOR_A_ROW.mul_f64(rows_a_core as f64));
+        let needed = if is_slow { &self.built } else { &self.followed };
+        _ = tokio::time::timeout(took.min(AWAITED_MAX), needed.cancelled()).await;
+    }
+}
+
 /// Begins on all circuits of a capture that has just been committed, so that its first scenarios need not do without.
-pub(crate) fn build_later(dataflow: Dataflow, name: String) {
+pub(crate) fn build_later(dataflow: Dataflow, name: String) -> Progress {
+    let progress = Progress::default();
+    let [following, building] = [&progress.followed, &progress.built].map(|token| token.clone().drop_guard());
     tokio::spawn(in_background(async move {
         let Some(snapshot) = dataflow.cluster.lookup(&name).await.map_err(from_cluster)? else { return Ok(()) };
         let (node, key, found) =
             (dataflow.node.clone(), Key::new(snapshot.id(), &"all circuits"), Found::new(snapshot)?);
+        let following = found.entry.origin().is_some_and(|origin| origin.is_incremental()).then_some(following);
         let work = move || async move {
+            let _building = building;
             let Some(Capture { polynomials, .. }) = Capture::of(&found.entry)? else { return Ok(()) };
-            prepare(&dataflow, &found, &polynomials.content, &|id| polynomials.input(&found, id)).await
+            let tables = |id| polynomials.input(&found, id);
+            if let Some(_following) = following {
+                let awaited = Dataflow { is_awaited: true, ..dataflow.clone() };
+                build_circuits(&awaited, &found, &polynomials.content, &tables, Extent::Followed).await?;
+            }
+            prepare(&dataflow, &found, &polynomials.content, &tables).await
         };
         Chore::new(&node, key, work).begin();
         Ok(())
     }));
+    progress
 }
 
 /// Builds them everywhere, with the priority of the scans that they are to spare.

@@ -38,7 +38,7 @@ use tables::Found;
 pub(crate) use self::ahead::make_ahead;
 pub(crate) use self::chore::{Attempt, Chore, Wanted, in_background};
 pub use self::circuits::build_own_circuits;
-pub(crate) use self::circuits::{Circuits, build_later};
+pub(crate) use self::circuits::{Circuits, Progress, build_later};
 use self::making::Order;
 pub use self::survey::{Listed, Usage, serve, survey};
 use crate::cost_context;

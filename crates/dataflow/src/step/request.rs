@@ -3,21 +3,23 @@
 use std::sync::Arc;
 
 use algebra::{Plan, Source, Thresholds};
+use bytes::Bytes;
 use cluster::Shard;
 use exact::{Error, Result, ZoneRules};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use tables::{Found, Relation, from_cluster};
+use tables::{Found, Relation, decode, encode, from_cluster};
 
 use super::{Executor, Step};
+use crate::cache::{Cache, Key};
 use crate::cached::SentTable;
 use crate::input::{Input, Inputs};
 use crate::node::Dataflow;
 use crate::pools::Priority;
 use crate::portion::Portion;
 use crate::wire::Packed;
-use crate::wired::{Wire, WiredRows};
+use crate::wired::{DECODED_TIMES, Wire, WiredRows};
 
 /// A request with no more files than this is the same for all nodes, and so is encoded once.
 const FILES_SENT_TO_ALL_MAX: usize = 64;
@@ -47,7 +49,10 @@ impl Step {
         let zones =
             self.wire.as_ref().map_or_else(ZoneRules::default, |wire| wire.edits.zone_rules(ZoneRules::default()));
         Ok(StepRequest {
-            plan: self.plan.clone(),
+            plan: match self.wire.as_ref().and_then(|wire| wire.plan.as_ref()) {
+                Some(open) => SentPlan::Open(open.key.into(), open.bytes.get_or_init(|| encode(&self.plan)).clone()),
+                None => SentPlan::Plain(self.plan.clone()),
+            },
             inputs: inputs.collect::<Result<_>>()?,
             executor: self.executor,
             priority: self.priority,
@@ -63,7 +68,7 @@ impl Step {
 /// A [`Step`] on its way to another node.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StepRequest {
-    plan: Arc<Plan>,
+    plan: SentPlan,
     inputs: Vec<(Source, Sent)>,
     executor: Executor,
     pub priority: Priority,
@@ -73,6 +78,28 @@ pub(crate) struct StepRequest {
     zones: ZoneRules,
     portion: Option<Portion>,
     wire: Option<Arc<Wire>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum SentPlan {
+    Plain(Arc<Plan>),
+    /// It is the same for all scenarios, so it is encoded once, and each node decodes it once.
+    Open(Box<Key>, Bytes),
+}
+
+impl SentPlan {
+    fn resolve(self, cache: &Cache) -> Result<Arc<Plan>> {
+        let (key, bytes) = match self {
+            SentPlan::Plain(plan) => return Ok(plan),
+            SentPlan::Open(key, bytes) => (*key, bytes),
+        };
+        if let Some(plan) = cache.get(&key) {
+            return Ok(plan);
+        }
+        let plan = Arc::new(decode::<Plan>(&bytes)?);
+        cache.insert(key, plan.clone(), bytes.len() * DECODED_TIMES);
+        Ok(plan)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -120,7 +147,7 @@ impl StepRequest {
         let fills_cache = dataflow.fills_cache || wire.as_ref().is_some_and(|wire| wire.builds());
         let step = Step {
             dataflow: Dataflow { thresholds, fills_cache, ..dataflow.clone() },
-            plan,
+            plan: plan.resolve(&dataflow.node.cache)?,
             inputs: Arc::new(inputs),
             executor,
             priority,

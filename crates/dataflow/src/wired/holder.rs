@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::sync::{Arc, OnceLock};
 
 use algebra::{Edits, Plan, without_aliases};
+use bytes::Bytes;
 use circuit::Report;
 use cluster::Shard;
 use exact::{Cause, Code, Result};
@@ -40,6 +41,9 @@ const ANSWER_BYTES_MIN: usize = 256 << 10;
 pub(crate) struct Wire {
     /// Absent if it is too small for a circuit.
     pub(super) key: Option<StageKey>,
+    /// Only its coordinator has it.
+    #[serde(skip)]
+    pub plan: Option<Arc<EncodedPlan>>,
     pub edits: Arc<Edits>,
     aim: Aim,
     /// Of this node's runs, and of those that others have told it of.
@@ -49,9 +53,17 @@ pub(crate) struct Wire {
     company: OnceLock<Arc<Company>>,
 }
 
+/// An open stage's plan, as it is sent.
+pub(crate) struct EncodedPlan {
+    pub key: Key,
+    pub bytes: OnceLock<Bytes>,
+}
+
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Aim {
     Answer,
+    /// Only to carry the circuits that scenarios have wanted over a refresh. It gives no rows.
+    Follow,
     /// The edits are the baseline's. It gives rows only if it `is_read`.
     Build {
         is_read: bool,
@@ -98,13 +110,13 @@ impl Tally {
 }
 
 impl Wire {
-    pub(super) fn new(key: Option<StageKey>, edits: Arc<Edits>, aim: Aim) -> Wire {
-        Wire { key, edits, aim, tally: Mutex::default(), company: OnceLock::new() }
+    pub(super) fn new(key: Option<StageKey>, plan: Option<Arc<EncodedPlan>>, edits: Arc<Edits>, aim: Aim) -> Wire {
+        Wire { key, plan, edits, aim, tally: Mutex::default(), company: OnceLock::new() }
     }
 
     /// The same, but for its tally.
     pub fn with_edits(&self, edits: Edits) -> Wire {
-        Wire::new(self.key, Arc::new(edits), self.aim)
+        Wire::new(self.key, self.plan.clone(), Arc::new(edits), self.aim)
     }
 
     pub fn builds(&self) -> bool {
@@ -172,11 +184,13 @@ impl Wire {
         if matches!(standing, Standing::Missing) && stage.lineage.is_some() {
             standing = self.follow((stage, key), step, shards, permit).boxed().await?;
         }
-        if self.builds() && wants_building(&standing) {
+        if matches!(self.aim, Aim::Build { .. })
+            && wants_building(&standing, is_wanted(&step.dataflow.node.circuits, &key))
+        {
             standing = self.build((stage, key), step, shards, cached.clone()).boxed().await?;
         }
         let ready = match standing {
-            _ if matches!(self.aim, Aim::Build { is_read: false, .. }) => {
+            _ if matches!(self.aim, Aim::Follow | Aim::Build { is_read: false, .. }) => {
                 return Ok(Some(Answer { batch: batch_of(&step.types(), &[]), trace: Trace::default() }));
             }
             Standing::Ready(ready) => ready,
@@ -233,6 +247,9 @@ impl Wire {
             return Ok(known);
         };
         let is_wanted = is_wanted(circuits, &kin[0].0);
+        if self.aim == Aim::Follow && !is_wanted {
+            return Ok(known);
+        }
         let followed = match other.follow(step, shards, permit).await {
             Err(error) if Fallback::Uncached.answers(&error) => None,
             followed => followed?,
@@ -266,7 +283,7 @@ impl Wire {
         let _turn = circuits.turn(key).await;
         let is_wanted = matches!(self.aim, Aim::Build { is_wanted: true, .. }) || is_wanted(circuits, &key);
         let room_bytes = match standing(circuits, &key) {
-            known if !wants_building(&known) => return Ok(known),
+            known if !wants_building(&known, is_wanted) => return Ok(known),
             Standing::Ready(worn) => room_bytes(circuits, worn.size_bytes(), is_wanted),
             _ => room_bytes(circuits, 0, is_wanted),
         };
@@ -291,9 +308,9 @@ impl Wire {
     }
 }
 
-fn wants_building(standing: &Standing) -> bool {
+fn wants_building(standing: &Standing, is_wanted: bool) -> bool {
     match standing {
-        Standing::Ready(ready) => ready.is_worn(),
+        Standing::Ready(ready) => is_wanted && ready.is_worn(),
         Standing::Missing => true,
         Standing::Refused(_) => false,
     }

@@ -20,7 +20,7 @@ mod kept;
 mod ready;
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use algebra::{Distribution, Edits, Estimate, OpenStages, Plan, Runs, Source, Sources, estimate_rows, without_aliases};
@@ -31,9 +31,9 @@ use tables::{Format, Relation};
 use term_executor::Summary;
 
 pub(crate) use self::company::Companies;
-use self::holder::Aim;
 pub use self::holder::Tally;
 pub(crate) use self::holder::Wire;
+use self::holder::{Aim, EncodedPlan};
 pub(crate) use self::kept::LINGERS_FOR;
 use self::kept::StageKey;
 use crate::cache::{Key, digest_of};
@@ -48,7 +48,7 @@ const NEGLIGIBLE_ROWS: u64 = 2000;
 /// A circuit has to compare gathered rows with its own. For fewer, that costs as much as it can spare.
 const GATHERED_ROWS_FEW: u64 = 20_000;
 /// Plans take about so many times their encoded size.
-const DECODED_TIMES: usize = 4;
+pub(crate) const DECODED_TIMES: usize = 4;
 
 /// An open plan over a capture's terms.
 pub struct Open<'a> {
@@ -77,6 +77,7 @@ pub struct Wiring {
 
 struct WiredStage {
     plan: Arc<Plan>,
+    encoded: Arc<EncodedPlan>,
     runs: Runs,
     key: StageKey,
     /// Whether its stored inputs alone make it worth a circuit.
@@ -106,6 +107,8 @@ pub enum Extent {
     Everywhere,
     /// Just those that this node is asked for first, and that need no other stage's rows. That takes no message.
     Here,
+    /// None is built. Those of them that scenarios have wanted follow a refresh.
+    Followed,
 }
 
 /// The last stage of a wiring, whose rows are made where they are read.
@@ -218,6 +221,7 @@ impl Dataflow {
             let key = Key::new(open.manifest, &(plan, Vec::from_iter(inputs().map(Input::identity))));
             stages.push(WiredStage {
                 plan: Arc::new(stage.plan.clone()),
+                encoded: Arc::new(EncodedPlan { key, bytes: OnceLock::new() }),
                 runs: stage.runs.clone(),
                 key: StageKey { key, lineage: places.map(|places| digest_of(&(plan, places))) },
                 is_large: is_large(&stage.plan, &stored),
@@ -299,11 +303,18 @@ impl Dataflow {
         }
         let (filling, mut inputs) = (Dataflow { fills_cache: true, ..self.clone() }, inputs.clone());
         let edits = Arc::new(Edits { parameters: parameters.to_vec(), ..Edits::default() });
-        let (is_wanted, is_everywhere) =
-            (extent == Extent::Wanted, extent != Extent::Here || self.cluster.node_count() == 1);
+        let (is_wanted, is_everywhere) = (
+            extent == Extent::Wanted,
+            match extent {
+                Extent::Wanted | Extent::Everywhere => true,
+                Extent::Here => self.cluster.node_count() == 1,
+                Extent::Followed => false,
+            },
+        );
         for (stage, number) in wiring.stages.iter().zip(0..) {
             let is_read = is_everywhere && number as usize + 1 < wiring.stages.len();
-            let step = stage.step(&filling, &inputs, &edits, Aim::Build { is_read, is_wanted });
+            let aim = if extent == Extent::Followed { Aim::Follow } else { Aim::Build { is_read, is_wanted } };
+            let step = stage.step(&filling, &inputs, &edits, aim);
             let step = if self.is_awaited { step } else { step.in_background() };
             let lacks_rows =
                 stage.plan.sources().iter().any(|it| matches!(it, Source::Stage(_)) && !inputs.contains_key(it));
@@ -356,7 +367,8 @@ impl WiredStage {
         let gathered: u64 = step.inputs.values().filter(|it| it.relation().is_none()).map(Input::rows).sum();
         let has_circuit =
             self.is_large || (gathered > dataflow.thresholds.shrink(GATHERED_ROWS_FEW) && can_spare_work(&self.plan));
-        step.wire = Some(Arc::new(Wire::new(has_circuit.then_some(self.key), edits.clone(), aim)));
+        step.wire =
+            Some(Arc::new(Wire::new(has_circuit.then_some(self.key), Some(self.encoded.clone()), edits.clone(), aim)));
         step
     }
 }

@@ -29,6 +29,8 @@ const DRIFTED_ONE_IN: u64 = 3;
 const HELD_BYTES_MAX: u64 = 4 << 20;
 /// In rows computed: what any backlog adds to a scenario, for the further runs that it takes.
 const BACKLOG_WORK_MIN: u64 = 5000;
+/// At a refresh, so many scenarios are taken to come before the next.
+const SCENARIOS_AHEAD: u64 = 32;
 /// Some hundred times what a term takes to build.
 const LIFE_A_TERM: Duration = Duration::from_micros(10);
 /// One that is worn says so again whenever its scenarios have paid one in so many parts of a build.
@@ -176,16 +178,20 @@ impl Ready {
         if self.backlog.terms == 0 {
             return false;
         }
-        let (work, part) =
-            (self.backlog.work + BACKLOG_WORK_MIN, self.base.terms.div_ceil(REMINDS_EVERY_ONE_IN).max(1));
+        let (work, part) = (self.price(), self.base.terms.div_ceil(REMINDS_EVERY_ONE_IN).max(1));
         let before = self.base.paid.fetch_add(work, Relaxed);
         before + work >= self.base.terms && before / part != (before + work) / part
     }
 
     pub fn is_worn(&self) -> bool {
         let Base { terms, built_at, paid, .. } = &*self.base;
-        self.backlog.terms > 0
-            && (paid.load(Relaxed) >= *terms || built_at.elapsed() >= LIFE_A_TERM.mul_f64(*terms as f64))
+        let is_old = built_at.elapsed() >= LIFE_A_TERM.mul_f64(*terms as f64);
+        self.backlog.terms > 0 && (is_old || paid.load(Relaxed) + SCENARIOS_AHEAD * self.price() >= *terms)
+    }
+
+    /// What its backlog adds to one scenario, in rows computed.
+    fn price(&self) -> u64 {
+        self.backlog.work + BACKLOG_WORK_MIN
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -106,7 +106,7 @@ pub(in crate::build) fn merge_later(call: &statement::Call, name: &str) {
     let (dataflow, name) = (call.dataflow.detached(), name.to_owned());
     tokio::spawn(crate::levels::in_background(async move {
         match Box::pin(merge(&dataflow, &name)).await {
-            Ok(()) => crate::levels::build_later(dataflow, name),
+            Ok(()) => drop(crate::levels::build_later(dataflow, name)),
             Err(error) => {
                 tracing::info!(name, code = error.code.as_str(), "layers stay as they are until the next refresh")
             }
