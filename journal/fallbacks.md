@@ -39,3 +39,17 @@ Two tests expect it. The fuzzer took it for about one scenario in 600, and fails
 
 `Fallback::retry` was first given an async closure. The compiler could then not prove its callers `Send` ("not general enough"), so it takes a function that returns a future. The one caller that must
 change its definition between the attempts asks `follows` instead.
+
+## Planted faults
+
+Every circuit was made to fail as it began an answer, with `WI900`. No client sees that error: the plain residual answers, rightly.
+
+| Check | Outcome |
+|---|---|
+| The tutorial, and two tests of `provisioning.rs` | Their answers held, and each failed with "the nodes have fallen back". |
+| The fuzzer, seeds 1 to 8 | No difference in 160 scenarios. It failed with "too many scenarios were answered without the evaluator". |
+| The fuzzer, seeds 1 to 3 | **Passed,** with 32 fallbacks in 60 scenarios. Any campaign is allowed 40. |
+| `circuits.rs` and `evaluator.rs` | 15 of 17 failed, since they demand that circuits answer. |
+| The golden scripts | **Passed.** They logged no such fallback, so they are no test of circuits. |
+
+With `XX000` in its place nothing fell back, and the fuzzer stopped at the error.

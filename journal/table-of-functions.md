@@ -17,3 +17,5 @@ Overloads are still resolved in `signature.rs`, whose catch-all refuses the call
 `exact/tests/it/functions.rs` finds each function's signatures by trying all types, so a new row is tested without a line for it. Arguments are NULLs, the ends of their types, units and patterns, each as a constant or a column.
 PostgreSQL's outcome and ours must both fit the row, and the type must be PostgreSQL's. It found no wrong row in 4,000 calls of each function (`EXACT_ROUNDS=500`).
 It does not draw the first days of 4714 BC, where `date_trunc` and zones can fail against their rows.
+
+**A planted fault.** With `chr`'s row changed from `May` to `No`, `every_row_holds` failed in its usual rounds: "the table says that it cannot fail", for `chr(-32768)`.
