@@ -314,9 +314,10 @@ impl Region {
     }
 
     /// Has the parts compute the expression's fixed pieces, which take fewer values than their inputs do. Pieces that
-    /// read only `stored` columns are left, since those are in the terms anyway.
+    /// read only `stored` columns are left, since those are in the terms anyway, unless they pick from a document or an array.
     pub fn hoist(&mut self, expr: &mut Expr, stored: &Columns, splitter: &mut Splitter) {
-        if !matches!(expr, Expr::Call { .. }) || expr.columns().is_subset(stored) {
+        let is_at_hand = |column: &Column| stored.contains(column) && (!column.ty.is_nested() || expr.ty().is_nested());
+        if !matches!(expr, Expr::Call { .. }) || expr.columns().iter().all(is_at_hand) {
             return;
         }
         // A cast to a number of any places tells no fewer rows apart, and is dearer to group by and to store.

@@ -333,3 +333,17 @@ fn a_polynomial_can_be_read() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_property_is_extracted_once_though_the_terms_hold_its_document() -> Result<()> {
+    let mut larkspur = Larkspur::with_calls(1_000)?;
+    larkspur.client.execute(
+        "CREATE TABLE events AS SELECT n % 5 AS plan_id, jsonb_build_object('quantity', n) AS properties
+         FROM generate_series(1, 1000) n",
+    )?;
+    let query = "SELECT sum((properties ->> 'quantity')::numeric * rate) FROM events JOIN plans USING (plan_id)";
+    larkspur.finest(query, "UPDATE events SET plan_id")?;
+    let plan = larkspur.text("EXPLAIN WHAT IF (UPDATE events SET plan_id = 1 WHERE properties ? 'a') TABLE c")?;
+    assert!(plan.contains("Scan terms") && !plan.contains("->>"), "{plan}");
+    Ok(())
+}
