@@ -233,3 +233,17 @@ No second reader has seen these yet.
 | `evaluator.rs` | The queries and statements stay. Bounds on the rows computed take the place of the names of the evaluator's steps. Two tests of errors went, whose twins are in `circuits.rs`, and two of missing baselines became one of a missing circuit. **`a_scenario_that_names_a_key_goes_to_its_shard_alone` went without a twin,** since that does not hold. Nor is it demanded that a `WITH` query is computed once, or that a change to all of a sum's rows spares a `DISTINCT` count. |
 | `provisioning.rs` | The ways of scans are demanded as before. Where a patch was to skip terms, a circuit must compute under 5,000 of 566,000 rows, and under 100 in the second test. |
 | `fuzz.rs` | The run without circuits now tests scans. The evaluator's twelve ways are no longer demanded. |
+
+## `character` is a type
+
+No second reader has seen these yet. Each new answer is PostgreSQL's.
+
+| Check | Change |
+|---|---|
+| `trailing_spaces_beside_a_character.slt`, `trailing_spaces_that_are_only_shown.slt`, `texts_that_are_easily_misread.slt` | Refusals became answers. Two that may show either of two equal values count their rows. |
+| `formats/padded-texts.slt`, `formats/misread-captures.slt` | A view and two captures of 0.2 that were refused are now answered or rerun. |
+| `statements.rs`, `constraints_follow_their_tables.slt`, `texts_that_are_easily_misread.slt` | Where `RETURNING`, `ON CONFLICT` or an `INSERT`'s alias stood for what is refused, something that still is does. |
+| psycopg's test of a `character` | Two refusals became answers. |
+| `exact/tests/it/functions.rs` | An error of class 42 from PostgreSQL no longer counts against a row's types if we give the same one: a range's brackets are read when it is computed. It also draws the new types. |
+| `pg_catalog.rs` | A table has three more columns. |
+| The fuzzer's `--nested` | It draws `character` and ranges too, so its earlier seeds give other cases. |

@@ -4,8 +4,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be wrong
 
-- Under a join that `WHY NOT` has relaxed, `to_jsonb(row)` is an object of nulls where PostgreSQL has NULL, by [the design](json-and-arrays.md). No explanation has been shown to fail by it.
-- By reading, `is_built_in` lacks the names that the binder of JSON treats itself, so a user's function could take one.
 - An error of encoding names no line, unless the file is in UTF-8.
 - A node that distrusted its own etcd's certificate once did not say so within 25 s, on a busy machine. Its log had only "an attempt to connect has just failed", which that of 0.4 has too.
 - A node whose disk has failed gives its clients' writes a bare `58030`, which the manual explains only as an unreadable record.
@@ -27,9 +25,9 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 
 ## Could be refused
 
-- `LIKE ANY` gives `22025` for a pattern that ends in a backslash, where PostgreSQL answers false.
 - A clone was missing just after one of three nodes was killed. The script had not looked at the outcome of its `CREATE`.
 - A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
 - A `SEEK` with a NULL or a division by zero among its first 33 values, though it passes over later ones.
 - `UPDATE … SET (a, b) = (SELECT …)` in a scenario, with `0A000`, which the manual does not list.
+- The fuzzer's judge reports a missed error for seed 28044 with `--nested --functions --recursive --with-changes`. A lateral set function of constants fails in PostgreSQL beside an empty table, where another order of the join would not run it.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1166 are mended, and 50 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1171 are mended, and 48 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -28,13 +28,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1166 are mended
 | [Writes are slow beside a node that loses only a few packets, or has a slow link](writes_crawl_beside_a_mild_loss.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
-| [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | refused |
 | [A grantee is refused a declared statement on a table that the query does not read](grantee_is_refused_a_declared_statement_on_an_unread_table.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
 | [`INFER` refuses `22:00-05:00` for a `timestamptz`](infer_refuses_a_time_that_may_be_a_slot.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
-| [A recursive query's step fails where PostgreSQL never runs it](recursion_fails_though_nothing_reads_it.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [A statement that only a later subquery's capture needs fails on today's rows](statement_for_a_subquerys_capture_fails_on_todays_rows.md) | refused |
 | [A statement's question does not know a column by its captured name](statements_question_does_not_know_a_columns_former_name.md) | refused |
@@ -601,6 +599,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1166 are mended
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
 | [An upload without a header changed its first row](upload_without_a_header_changes_its_first_row.md) |  |
 | [Uploaded prices rounded a scenario's values](uploaded_prices_round_a_scenario.md) | A column shows each value with the places that the file gave it. |
+| [A user's function hides `array_agg`, `jsonb_each` and their kin](users_function_takes_the_name_of_a_built_in.md) |  |
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
 | [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
@@ -620,6 +619,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1166 are mended
 | [Under a filter on a figure, Waterfall lost the rows between a saved scenario's statements](waterfall_loses_filtered_rows_within_a_saved_scenario.md) |  |
 | [`what_if()` gave another answer beside a newer capture](what_if_function_changes_beside_a_newer_capture.md) |  |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
+| [`WHY NOT` takes a whole row for an object of nulls where a relaxed join has none](whole_row_is_not_null_under_a_relaxed_join.md) |  |
 | [`WHY NOT` counted held rows once for each subtotal](why_not_counts_held_rows_once_for_each_subtotal.md) | That count. |
 | [`WHY NOT` relaxed the `WITH` query of a pinned condition](why_not_relaxes_a_pinned_conditions_with_query.md) | Such a query is not relaxed for its other readers either, since relaxed SQL has it once. |
 | [`WHY NOT` relaxed inside a pinned condition](why_not_relaxes_inside_a_pinned_condition.md) | A capture of format 2 with such switches answers `WHY NOT` by reruns until it is refreshed. |
@@ -1026,6 +1026,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1166 are mended
 | [Common queries on `pg_catalog` were refused once its subqueries and privileges were true](catalog_queries_newly_refused.md) | None. [Some subqueries still fail](more_small_differences_from_postgresql.md). To undo the first fix would bring back wrong nulls in their place. |
 | [A change fails on a row that its guard leaves out, if the guard's branches share a condition](change_tests_a_guard_with_or_too_late.md) |  |
 | [Trailing spaces beside a `character` were refused where they were only shown](character_refuses_spaces_that_are_only_shown.md) | An older capture that compares with such a subquery's column is bound to another plan, and so is rerun until it is refreshed. |
+| [Trailing spaces beside a `character` are refused where they change nothing](character_refuses_spaces_that_do_not_matter.md) | An older capture that shows an `N'…'` has other types than its query now has, and needs a refresh. |
 | [`whatif cluster up` never started its cluster again once a node had been retired](cluster_up_fails_after_a_retirement.md) |  |
 | [`COMPARE` ignored a key of `GROUP BY` that is a number](compare_ignores_an_integer_key.md) | Where other columns told the rows apart already, the result has `plan_id` in place of three columns. `BY` gives the old ones. |
 | [`COMPARE` missed the keys of `DISTINCT` and of questions](compare_misses_the_keys_of_distinct_and_questions.md) | Such a `COMPARE` that happened to have no two rows alike now shows those columns once, as keys. |
@@ -1095,6 +1096,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1166 are mended
 | [A table whose shard has a quarter of a node's memory in rows cannot be purged, updated whole or read out](large_shard_can_never_be_purged_or_updated.md) | None where a shard fits. Each portion reads a join's other side again. |
 | [A table whose shard passes a quarter of a node's memory refuses `UNION ALL` and a large `LIMIT`](large_shard_cannot_be_read_in_a_union.md) |  |
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
+| [`LIKE` fails on a pattern's last backslash, though no text gets so far](like_refuses_a_last_backslash_that_nothing_reaches.md) | None. Such a pattern has no kernel, as before. |
 | [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | A sort can take 15/32 of a node's memory while it spills, and not 10/32. |
 | [A large `LIMIT` over a `UNION ALL` runs out of memory](limit_over_a_large_union_runs_out_of_memory.md) | None for what fitted. |
 | [Of two `REFRESH CAPTURE`s that overlap, one gets `40001` and is not tried again](lone_refresh_is_not_retried_after_a_conflict.md) | The work is done again, and the lost attempt is listed as failed. |
@@ -1147,6 +1149,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1166 are mended
 | [A read-only transaction could not write to temporary tables](read_only_refuses_temporary_tables.md) |  |
 | [Layers of subqueries that can fail were refused as too complex](recipes_make_a_plan_too_large.md) | Such a statement is bound twice, and may fail on a row that it drops. Four to six such layers, with several conditions each, still take up to ten times as long to plan as in 0.2.1. |
 | [`whatif cluster recover` told the operator to drop names that no statement knows](recovery_lists_internal_names.md) |  |
+| [A recursive query's step fails where PostgreSQL never runs it](recursion_fails_though_nothing_reads_it.md) | None. A side that only its data make empty still spares the other nothing, where PostgreSQL's plan may. |
 | [A lake's view with an unrelated `*` or list of names breaks when another column goes](refresh_columns_breaks_a_view_with_any_list_or_star.md) |  |
 | [`REFRESH COLUMNS` breaks every view of a table whose lake has dropped a column, though no view reads that column](refresh_columns_breaks_views_of_other_columns.md) |  |
 | [A refresh crashes on a grouping over a `UNION ALL`](refresh_crashes_on_groups_over_a_union.md) |  |

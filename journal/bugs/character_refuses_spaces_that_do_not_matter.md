@@ -1,6 +1,6 @@
 # Trailing spaces beside a `character` are refused where they change nothing
 
-State: open
+State: mended
 Class: refused
 Found by: not recorded
 
@@ -9,9 +9,8 @@ Version 0.2 answered rightly where no two values differed only in those spaces.
 
 **Cause.** The fix of `character_compares_with_trailing_spaces`. Such a value is a `character` in PostgreSQL, which shows its spaces but drops them in any comparison, grouping or cast. We have no such type.
 
-**Fix.** Only for a value that is [just shown](character_refuses_spaces_that_are_only_shown.md). For the rest none was built: each use of the value would have to know its type.
-To undo the other fix would bring back wrong answers in place of refusals. Without the `N`, these are answered.
+**Fix.** [`character` is a type](../characters-and-ranges.md), and the rules that followed such values through the binder are gone.
 
-**Test.** `bugs/open/refused/character_refuses_spaces_that_do_not_matter.py`.
+**Test.** `dialect/characters.sql`, and both `golden/trailing_spaces_…` scripts, whose refusals are now PostgreSQL's answers.
 
-**Cost.** None.
+**Cost.** An older capture that shows an `N'…'` has other types than its query now has, and needs a refresh.

@@ -41,7 +41,8 @@ pub use self::declared::columns_compared;
 use self::errors::{Breach, Occasion};
 use self::search::Search;
 pub use self::writes::{
-    check_all_rows, check_edit, check_insert, check_merged, check_restricted, check_written, is_restricted,
+    check_all_rows, check_edit, check_insert, check_merged, check_proposed, check_restricted, check_written,
+    is_restricted,
 };
 
 /// The tables around a change.

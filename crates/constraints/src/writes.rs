@@ -119,6 +119,19 @@ pub async fn check_insert(call: &Call, table: &Entry, rows: &[Vec<Value>], waiti
     check(&stored, &Change::of_edit(&table, &Vec::from_iter(&earlier), &edit)).boxed().await
 }
 
+/// Holds rows to the table's `CHECK`s, as `ON CONFLICT` does before it knows whether it will store them.
+pub async fn check_proposed(call: &Call, table: &Entry, rows: &[Vec<Value>]) -> Result<()> {
+    let stored = Stored::new(call);
+    let table = stored.add(table);
+    let own = Vec::from_iter(table.constraints.enforced().filter(|it| matches!(it.rule, Rule::Check { .. })).cloned());
+    if own.is_empty() {
+        return Ok(());
+    }
+    let constraints = Arc::new(Constraints { own, children: vec![] });
+    let table = Arc::new(Constrained { constraints, ..Constrained::clone(&table) });
+    check(&stored, &Change::of_edit(&table, &[], &Edit::Insert { rows: rows.to_vec() })).boxed().await
+}
+
 /// Checks an `UPDATE` or a `DELETE` that has been carried out on this version.
 pub async fn check_edit(call: &Call, before: &Entry, edit: &Edit) -> Result<()> {
     if !concerns(&Touch::of(edit), before) {

@@ -60,6 +60,11 @@ pub(crate) fn too_many() -> Error {
     .with_hint("Narrow its subquery, or state the condition on the table's own columns.")
 }
 
+/// The rows of a plan, unless they are more than a statement may hold.
+pub async fn few_rows(plan: Plan, reader: &impl Reader) -> Result<Vec<Vec<Value>>> {
+    bounded(plan, reader).await?.ok_or_else(too_many)
+}
+
 /// Absent if there are too many.
 pub(crate) async fn bounded(plan: Plan, reader: &impl Reader) -> Result<Option<Vec<Vec<Value>>>> {
     let count = Expr::Literal(Value::Int(CONSTANT_ROWS_MAX as i64 + 1), Type::Int8);

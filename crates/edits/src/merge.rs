@@ -9,7 +9,7 @@ use language::{BoundMerge, Edit, Table};
 
 use crate::apply::is_true;
 use crate::constants::Constants;
-use crate::inline::{Reader, bounded, too_many};
+use crate::inline::{Reader, few_rows};
 
 pub struct Matched {
     /// To be made in this order. No row is met by two.
@@ -19,12 +19,13 @@ pub struct Matched {
 
 impl Matched {
     pub async fn of(merge: &BoundMerge, table: &Table, reader: &impl Reader) -> Result<Matched> {
-        let pairs = bounded(merge.pairs.clone(), reader).await?.ok_or_else(too_many)?;
+        let pairs = few_rows(merge.pairs.clone(), reader).await?;
         Ok(Matched { pairs: pairs.len() as u64, edits: edits_for(merge, table, pairs) })
     }
 }
 
-pub(crate) fn edits_for(merge: &BoundMerge, table: &Table, pairs: Vec<Vec<Value>>) -> Vec<Edit> {
+/// The edits that these of its pairs come to.
+pub fn edits_for(merge: &BoundMerge, table: &Table, pairs: Vec<Vec<Value>>) -> Vec<Edit> {
     let mut edits = vec![];
     let deletes = |pair: &Vec<Value>| matches!(pair[merge.reads.len()], Value::Int(action) if merge.actions[action as usize].is_empty());
     let (deleted, updated): (Vec<_>, Vec<_>) = pairs.into_iter().partition(deletes);

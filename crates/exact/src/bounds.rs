@@ -192,6 +192,9 @@ impl Expr {
                 self.corners(ranges)
             }
             Cast if first.is_held_as_text() && !first.is_coded() && ty == Type::Text => Some(ranges[0].clone()),
+            Cast if first.is_character() && ty == Type::Text => {
+                Some((ranges[0].0.canonical(), ranges[0].1.canonical()))
+            }
             DateTrunc if fixed(0) => self.corners(ranges),
             Extract
                 if self.args()[1].ty().is_moment() && Unit::named(self.args()[0].literal_text()?)? == Unit::Year =>

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::calendar::{self, DAY, Unit};
 use crate::zone::offset_text;
 use crate::{
-    Cause, Code, DateOrder, Error, Expr, Function, Interval, Result, TimeZone, Type, Value, Vector, moment, nested,
-    scalar, signature,
+    Cause, Code, DateOrder, Error, Expr, Function, Interval, Result, TimeZone, Type, Value, Vector, character, moment,
+    nested, range, scalar, signature,
 };
 
 /// How texts become dates, and how instants and clocks become each other.
@@ -77,6 +77,7 @@ impl Dates {
             Type::Date => Ok(Value::Date(read(self.order)? as i32)),
             Type::Timestamp | Type::Timestamptz | Type::Time => read(self.order).map(Value::Timestamp),
             Type::Array(_) => nested::parse(text, ty, self),
+            Type::Range(of) => range::parse(text, of.ty(), self),
             _ => Value::parse(text, ty),
         }
     }
@@ -104,7 +105,7 @@ impl Dates {
         let (exists, from, to) = (from.coercion(to).is_some(), from.innermost(), to.innermost());
         let has_zone = (from == Type::Timestamptz) != (to == Type::Timestamptz) && exists;
         Dates {
-            order: if from == Type::Text && to.is_moment() { self.order } else { DateOrder::MonthFirst },
+            order: if from.is_string() && to.is_moment() { self.order } else { DateOrder::MonthFirst },
             zone: if has_zone { self.zone } else { TimeZone::UTC },
         }
     }
@@ -165,7 +166,14 @@ impl Dates {
         let own = self.of_cast(from, to);
         match (value, to) {
             _ if own.is_default() => value.cast(from, to),
+            (Value::Text(held), _) if let Type::Character(chars) = from => {
+                own.convert(&character::as_read_by(held, chars, to), Type::Text, to)
+            }
+            (_, Type::Character(_)) => own.convert(value, from, Type::Text)?.cast(Type::Text, to),
             (Value::Text(_), _) if from.is_nested() => nested::cast(value, from, to, own),
+            (Value::Text(code), _) if let Some(of) = from.bound() => {
+                Ok(Value::Text(range::text(code, of, own)?.into()))
+            }
             (Value::Text(text), _) => own.read(text, to),
             (&Value::Timestamp(instant), Type::Text) => {
                 let (offset, mut text) = (own.zone.offset_at(instant)?, vec![]);
@@ -223,11 +231,7 @@ impl Dates {
                 later(zone, instant, span).map(Timestamp)
             }
             (DateTrunc, [Text(unit), Timestamp(instant)]) => {
-                let (unit, offset) = (Unit::to_truncate(unit, ty)?, zone.offset_at(*instant)?);
-                let clock = unit.truncate(instant + offset)?;
-                // An hour that the clocks show twice stays the one that it was.
-                let start = unit.micros().map(|_| calendar::timestamp((clock - offset).into()));
-                start.unwrap_or_else(|| zone.instant_of(clock)).map(Timestamp)
+                truncated(unit, *instant, zone.offset_at(*instant)?, |clock| zone.instant_of(clock))
             }
             (Extract | DatePart, [Text(unit), _]) if Unit::named(unit) == Some(Unit::Epoch) => in_utc(args),
             (ToTimestamp, _) => self.convert(&in_utc(args)?, Type::Timestamp, ty),
@@ -240,6 +244,19 @@ impl Dates {
             }
         }
     }
+}
+
+/// `date_trunc` of an instant at which a zone has this offset. An hour that its clocks show twice stays the one that it was.
+pub(crate) fn truncated(
+    unit: &str,
+    instant: i64,
+    offset: i64,
+    instant_of: impl Fn(i64) -> Result<i64>,
+) -> Result<Value> {
+    let unit = Unit::to_truncate(unit, Type::Timestamptz)?;
+    let clock = unit.truncate(instant + offset)?;
+    let start = unit.micros().map(|_| calendar::timestamp((clock - offset).into()));
+    start.unwrap_or_else(|| instant_of(clock)).map(Value::Timestamp)
 }
 
 /// Months and days pass on the zone's calendar, one after the other, and the rest passes as time.
@@ -262,7 +279,7 @@ impl Expr {
         let Expr::Call { function, args, ty } = self else { return false };
         let (dates, function) = function.with_dates();
         let reads = match function {
-            Function::Cast => args[0].ty().innermost() == Type::Text,
+            Function::Cast => args[0].ty().innermost().is_string(),
             _ => matches!(function, Function::FromJson(_)),
         };
         reads && !dates.is_day_first() && ty.innermost().is_moment()

@@ -1,10 +1,10 @@
-//! The types of arrays.
+//! The types of arrays and of ranges.
 
 use serde::{Deserialize, Serialize};
 
 use crate::Type;
 
-/// The type of an array's members.
+/// The type of an array's members, or of a range's bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberType {
     Bool,
@@ -25,10 +25,11 @@ pub enum MemberType {
     Json,
     /// With the precision and the scale that a column or a cast declares. Whatever is computed from it is a `numeric[]`.
     Decimal(u8, u8),
+    Character,
 }
 
 /// Each with its type, and its array's object id and name.
-const PLAIN: [(MemberType, Type, u32, &str); 16] = [
+const PLAIN: [(MemberType, Type, u32, &str); 17] = [
     (MemberType::Bool, Type::Bool, 1000, "boolean[]"),
     (MemberType::Int2, Type::Int2, 1005, "smallint[]"),
     (MemberType::Int4, Type::Int4, 1007, "integer[]"),
@@ -45,6 +46,17 @@ const PLAIN: [(MemberType, Type, u32, &str); 16] = [
     (MemberType::Time, Type::Time, 1183, "time without time zone[]"),
     (MemberType::Uuid, Type::Uuid, 2951, "uuid[]"),
     (MemberType::Json, Type::Json, 199, "json[]"),
+    (MemberType::Character, Type::BPCHAR, 1014, "character[]"),
+];
+
+/// Those that have ranges, each with its range's object id and name.
+const RANGES: [(MemberType, u32, &str); 6] = [
+    (MemberType::Int4, 3904, "int4range"),
+    (MemberType::Int8, 3926, "int8range"),
+    (MemberType::Numeric, 3906, "numrange"),
+    (MemberType::Date, 3912, "daterange"),
+    (MemberType::Timestamp, 3908, "tsrange"),
+    (MemberType::Timestamptz, 3910, "tstzrange"),
 ];
 
 impl MemberType {
@@ -67,6 +79,10 @@ impl MemberType {
     pub(crate) fn name_of_array(self) -> &'static str {
         self.row().3
     }
+
+    pub(crate) fn range(self) -> (MemberType, u32, &'static str) {
+        RANGES.into_iter().find(|row| row.0 == self).expect("only these have ranges")
+    }
 }
 
 impl Type {
@@ -76,15 +92,24 @@ impl Type {
         if let Type::Array(member) = self { Some(member.ty()) } else { None }
     }
 
-    /// The same, or else itself.
-    pub fn innermost(self) -> Type {
-        self.member().unwrap_or(self)
+    /// The type of its bounds, if it is a range's.
+    pub fn bound(self) -> Option<Type> {
+        if let Type::Range(of) = self { Some(of.ty()) } else { None }
     }
 
-    /// The type of the arrays that are computed from its values, unless it is an array's.
+    /// That of its members or its bounds, or else itself.
+    pub fn innermost(self) -> Type {
+        self.member().or(self.bound()).unwrap_or(self)
+    }
+
+    /// All types of ranges.
+    pub fn ranges() -> impl Iterator<Item = Type> {
+        RANGES.iter().map(|row| Type::Range(row.0))
+    }
+
+    /// The type of the arrays that are computed from its values, unless it is an array's or a range's.
     pub fn array(self) -> Option<Type> {
-        let plain = if self.is_numeric() { Type::Numeric } else { self };
-        PLAIN.iter().find(|row| row.1 == plain).map(|row| Type::Array(row.0))
+        PLAIN.iter().find(|row| row.1 == self.undeclared()).map(|row| Type::Array(row.0))
     }
 
     /// The type that a declaration means by writing `[]` after this one. PostgreSQL takes any number of those for one.
@@ -101,8 +126,11 @@ impl Type {
     pub fn with_oid(oid: u32) -> Option<Type> {
         const VARCHAR_NAME_AND_CHAR: [(u32, u32); 3] = [(1043, 1015), (19, 1003), (18, 1002)];
         let own = PLAIN.iter().map(|row| (row.1, (row.1.oid_and_size().0, row.2)));
-        own.chain(VARCHAR_NAME_AND_CHAR.map(|oids| (Type::Text, oids))).find_map(|(ty, (own, of_array))| {
-            if oid == own { Some(ty) } else { ty.array().filter(|_| oid == of_array) }
-        })
+        let ranges = RANGES.map(|row| (Type::Range(row.0), (row.1, row.1)));
+        own.chain(ranges).chain(VARCHAR_NAME_AND_CHAR.map(|oids| (Type::Text, oids))).find_map(
+            |(ty, (own, of_array))| {
+                if oid == own { Some(ty) } else { ty.array().filter(|_| oid == of_array) }
+            },
+        )
     }
 }

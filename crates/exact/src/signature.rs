@@ -7,11 +7,11 @@ use crate::calendar::Unit;
 use crate::function::Takes;
 use crate::numeric::MAX_SCALE;
 use crate::scalar::from_char::Template;
-use crate::scalar::{float, regex, to_char};
+use crate::scalar::{float, number_to_char, regex, to_char};
 use crate::simplify::is_never_folded;
 use crate::value::no_cast;
 use crate::zone::Zone;
-use crate::{Code, Coercion, Dates, Error, Expr, Function, Numeric, Result, Type, Value, nested};
+use crate::{Code, Coercion, Dates, Error, Expr, Function, Numeric, Result, Type, Value, nested, range};
 
 impl Function {
     /// The type that a quoted or NULL literal takes as argument `index`. Such arguments are `None` in `args`.
@@ -90,7 +90,21 @@ impl Expr {
 
     /// The value of type `ty` that [`Function::Spelled`] has made this text of.
     pub fn unspelled(self, ty: Type) -> Result<Expr> {
-        Expr::call(Function::SplitPart, vec![self, Expr::quoted("|", Type::Text)?, Expr::integer(2)])?.cast(ty)
+        let bar = Expr::quoted("|", Type::Text)?;
+        if !ty.innermost().is_character() {
+            return Expr::call(Function::SplitPart, vec![self, bar, Expr::integer(2)])?.cast(ty);
+        }
+        let before = Expr::call(Function::Negate, vec![Expr::call(Function::Position, vec![self.clone(), bar])?])?;
+        Expr::call(Function::Right, vec![self, before])?.cast(ty)
+    }
+
+    /// A value that is equal only where this one is identical. 1.0 and 1.00 are equal, but can be told apart.
+    pub fn spelling(self) -> Result<Expr> {
+        match self.ty() {
+            Type::BPCHAR => Expr::call(Function::Padded, vec![self]),
+            ty if ty.has_synonyms() => self.cast(Type::Text),
+            _ => Ok(self),
+        }
     }
 
     /// The cast that storing into `column` makes, or error 42804.
@@ -117,7 +131,7 @@ impl Expr {
 
 /// The function that is meant, the types to cast its arguments to, and the result's.
 pub(crate) fn checked(mut function: Function, args: &[Expr]) -> Result<(Function, Vec<Type>, Type)> {
-    if function == Function::Substring && args.iter().map(Expr::ty).eq([Type::Text; 2]) {
+    if function == Function::Substring && args.len() == 2 && args.iter().all(|arg| arg.ty().is_string()) {
         function = Function::RegexGroup;
     }
     let (wanted, ty) = match resolve(&function, args) {
@@ -140,7 +154,7 @@ impl From<Numeric> for Expr {
 /// Whether the pattern or the zone that a call is given can be read. None, if it takes none or that is not constant.
 pub(crate) fn read_pattern(function: &Function, args: &[Expr]) -> Option<Result<()>> {
     Some(match function {
-        Function::TimeZone => Zone::named(args[0].literal_text()?).map(drop),
+        _ if let Some(place) = function.place_of_zone() => Zone::named(args[place].literal_text()?).map(drop),
         Function::ToDate | Function::ToTimestamp => Template::new(args.get(1)?.literal_text()?).map(drop),
         _ if function.takes_regex() => {
             let constants = args[1..].iter().map(|arg| arg.literal_text().map(|text| Value::Text(text.into())));
@@ -152,10 +166,11 @@ pub(crate) fn read_pattern(function: &Function, args: &[Expr]) -> Option<Result<
     })
 }
 
-/// What has no form for a `time` takes it as an interval.
+/// What has no form for a `time` takes it as an interval, and a `character` as a text.
 fn resolve_converted(function: &Function, args: &[Expr]) -> Option<(Vec<Type>, Type)> {
     let convert = |arg: &Expr| match arg.ty() {
         Type::Time => arg.clone().cast(Type::Interval).ok(),
+        Type::Character(_) => arg.clone().cast(Type::Text).ok(),
         _ => Some(arg.clone()),
     };
     let adds_times = *function == Function::Add && args.iter().all(|arg| arg.ty() == Type::Time);
@@ -173,7 +188,7 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
     if let Some(in_floats) = float::signature(function, &types) {
         return Ok(in_floats);
     }
-    if let Some(of_nested) = nested::signature::resolve(function, &types) {
+    if let Some(of_nested) = nested::signature::resolve(function, &types).or_else(|| range::resolve(function, &types)) {
         return Ok(of_nested);
     }
     let is_real = |ty: &Type| ty.is_number() || ty.is_float();
@@ -201,6 +216,15 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         {
             return Err(undefined(function, &types));
         }
+        // A cast to `text` drops the spaces, which do not count.
+        (_, [a, b]) if (function.is_comparison() || *function == Same) && a != b && a.is_string() && b.is_string() => {
+            (vec![Text; 2], Bool)
+        }
+        (NullIf, &[a, b]) if a != b && a.is_string() && b.is_string() => {
+            let ty = if b == Text { Text } else { a.undeclared() };
+            (vec![ty; 2], ty)
+        }
+        (Padded, [Type::Character(_)]) => unchanged(Text),
         (_, [a, b]) if (function.is_comparison() || *function == Same) && a.common(*b).is_some() => unchanged(Bool),
         (NullIf, &[a, b]) if a.member().is_some() && a.undeclared() != b.undeclared() => {
             return Err(undefined(&Equal, &types));
@@ -274,16 +298,22 @@ fn resolve(function: &Function, args: &[Expr]) -> Result<(Vec<Type>, Type)> {
         (TimeZone, [_, Time]) => return Err(Error::unsupported("type time with time zone")),
         (TimeZone, [Interval, _]) => return Err(Error::unsupported("an interval as a time zone")),
         (ToTimestamp, [ty]) if is_real(ty) => (vec![Type::Float8], Timestamptz),
-        (DateTrunc, [Text, _, Text]) => return Err(Error::unsupported("date_trunc with a time zone")),
         (ToChar, [ty, Text]) if ty.is_moment() => {
             args[1].literal_text().map(|pattern| to_char::format(0, pattern)).transpose()?;
             (vec![timestamp(*ty), Text], Text)
         }
+        (ToChar, [ty, Text]) if ty.is_number() => {
+            args[1].literal_text().map(number_to_char::Pattern::new).transpose()?;
+            (vec![Type::Numeric, Text], Text)
+        }
         (ToChar, [ty, Text]) | (DateTrunc, [Text, ty @ Interval]) if is_real(ty) || *ty == Interval => {
             return Err(Error::unsupported(format_args!("{} of type {}", function.name(), ty.name())));
         }
-        (Append, [Text, _] | [_, Text]) => (vec![Text; 2], Text),
-        (Concat, [_, ..]) | (ConcatWith, [Text, _, ..]) => unchanged(Text),
+        (Append, [a, b]) if a.is_string() || b.is_string() => (vec![Text; 2], Text),
+        (Concat, [_, ..]) => unchanged(Text),
+        (ConcatWith, [separator, rest @ ..]) if separator.is_string() && !rest.is_empty() => {
+            ([&[Text], rest].concat(), Text)
+        }
         _ => return Err(undefined(function, &types)),
     })
 }

@@ -89,8 +89,9 @@ impl Type {
     /// Whether a cast to that type is stable.
     pub fn has_stable_cast_to(self, to: Type) -> bool {
         let has_styles = |ty: Type| ty.is_moment() || ty == Type::Interval;
-        let is_stable =
-            |(one, other)| (one == Type::Timestamptz && other != one) || (one == Type::Text && has_styles(other));
+        let is_stable = |(one, other): (Type, Type)| {
+            (one == Type::Timestamptz && other != one) || (one.is_string() && has_styles(other))
+        };
         let (from, to) = (self.innermost(), to.innermost());
         [(from, to), (to, from)].into_iter().any(is_stable)
     }

@@ -25,9 +25,10 @@ impl Value {
             text.push_str(place);
         }
         text.push('|');
-        // Only a string of JSON can have another bar, and an array's text quotes its backslashes.
+        // A string of JSON is given no other bar, and an array's text quotes its backslashes.
         let bar = if ty.member().is_some() { r"\\u007c" } else { r"\u007c" };
-        text.push_str(&self.to_text(ty).unwrap_or_default().replace('|', bar));
+        let spelling = self.to_text(ty).unwrap_or_default();
+        text.push_str(&if ty.innermost() == Type::Jsonb { spelling.replace('|', bar) } else { spelling });
         Value::Text(text.into())
     }
 

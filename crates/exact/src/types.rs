@@ -46,9 +46,16 @@ pub enum Type {
     #[serde(rename = "JsonText")]
     Json,
     Array(MemberType),
+    /// `character(n)`, whose values all show so many characters. With 0 it is `bpchar`, in which each has its own spaces: see `character`.
+    Character(u16),
+    /// Of an integer, a bigint, a numeric, a date or a timestamp. Its values are texts in a code: see `range`.
+    Range(MemberType),
 }
 
 impl Type {
+    /// A `character` of any length.
+    pub const BPCHAR: Type = Type::Character(0);
+
     /// How values of this type travel in Arrow. Equal bytes mean identical values, and byte order is SQL's order
     /// (for intervals, floats, `jsonb` and arrays, once they are canonical).
     pub fn arrow(self) -> DataType {
@@ -61,6 +68,7 @@ impl Type {
             Type::Decimal { precision: Some(_), scale } => DataType::Decimal128(38, scale as i8),
             Type::Decimal { precision: None, .. } | Type::Numeric => DataType::BinaryView,
             Type::Text | Type::Jsonb | Type::Uuid | Type::Json | Type::Array(_) => DataType::Utf8View,
+            Type::Character(_) | Type::Range(_) => DataType::Utf8View,
             Type::Time => DataType::Time64(TimeUnit::Microsecond),
             Type::Date => DataType::Date32,
             Type::Timestamp | Type::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, None),
@@ -82,22 +90,32 @@ impl Type {
     /// Whether values can be equal without being identical, as 1.0 and 1.00 are, or 0 and -0.
     /// See [`crate::Function::Canonical`].
     pub fn has_synonyms(self) -> bool {
-        matches!(self.innermost(), Type::Numeric | Type::Interval | Type::Jsonb | Type::Float4 | Type::Float8)
+        use Type::*;
+        matches!(self.innermost(), Numeric | Interval | Jsonb | Float4 | Float8 | Type::BPCHAR)
     }
 
     /// Whether its values are [`crate::Value::Text`], which compare as their bytes do unless it has synonyms.
     pub fn is_held_as_text(self) -> bool {
-        matches!(self, Type::Text | Type::Uuid) || self.is_nested()
+        matches!(self, Type::Text | Type::Uuid | Type::Json) || self.is_coded()
     }
 
     /// Whether it is `json`, `jsonb` or an array.
     pub fn is_nested(self) -> bool {
-        self == Type::Json || self.is_coded()
+        matches!(self, Type::Json | Type::Jsonb | Type::Array(_))
     }
 
     /// Whether the text that holds a value is not the one that shows it.
     pub fn is_coded(self) -> bool {
-        matches!(self, Type::Jsonb | Type::Array(_))
+        matches!(self, Type::Jsonb | Type::Array(_) | Type::Character(_) | Type::Range(_))
+    }
+
+    pub fn is_character(self) -> bool {
+        matches!(self, Type::Character(_))
+    }
+
+    /// A text or a `character`.
+    pub fn is_string(self) -> bool {
+        self == Type::Text || self.is_character()
     }
 
     /// Whether SQL can compare, group and sort its values.
@@ -114,6 +132,8 @@ impl Type {
     pub fn common(self, other: Type) -> Option<Type> {
         match (self, other) {
             _ if self == other => Some(self),
+            // Each can be cast to the other, so the first stays.
+            _ if self.is_string() && other.is_string() => Some(self.undeclared()),
             (Type::Array(a), Type::Array(b)) => a.ty().common(b.ty())?.array(),
             _ if self.is_integer() && other.is_integer() => Some(self.max(other)),
             _ if self.is_number() && other.is_number() => Some(match (self.as_numeric(), other.as_numeric()) {
@@ -136,6 +156,7 @@ impl Type {
         let real = |ty: Type| ty.is_number() || ty.is_float();
         match (self, to) {
             _ if self == to || (self.is_numeric() && to.is_numeric()) => Some(Coercion::Implicit),
+            _ if self.is_string() && to.is_string() => Some(Coercion::Implicit),
             // Both families are declared from the narrowest to the widest.
             _ if (real(self) && real(to)) || (self.is_moment() && to.is_moment()) => {
                 Some(if self < to { Coercion::Implicit } else { Coercion::Assignment })
@@ -145,8 +166,10 @@ impl Type {
             (Type::Jsonb, _) if real(to) || to == Type::Bool => Some(Coercion::Explicit),
             (Type::Time, Type::Interval) => Some(Coercion::Implicit),
             (Type::Timestamp | Type::Timestamptz | Type::Interval, Type::Time) => Some(Coercion::Assignment),
-            (_, Type::Text) => Some(Coercion::Assignment),
-            (Type::Text, _) | (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => Some(Coercion::Explicit),
+            (_, Type::Text | Type::Character(_)) => Some(Coercion::Assignment),
+            (Type::Text | Type::Character(_), _) | (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => {
+                Some(Coercion::Explicit)
+            }
             _ => None,
         }
     }
@@ -180,10 +203,11 @@ impl Type {
         }
     }
 
-    /// Without a precision or a scale, be it of its members.
+    /// Without a length, a precision or a scale, be it of its members.
     pub fn undeclared(self) -> Type {
         match self {
             Type::Decimal { .. } => Type::Numeric,
+            Type::Character(_) => Type::BPCHAR,
             Type::Array(MemberType::Decimal(..)) => Type::Array(MemberType::Numeric),
             _ => self,
         }
@@ -245,6 +269,8 @@ impl Type {
             Type::Array(member) => (member.oid_of_array(), -1),
             Type::Time => (1083, 8),
             Type::Uuid => (2950, 16),
+            Type::Character(_) => (1042, -1),
+            Type::Range(of) => (of.range().1, -1),
         }
     }
 
@@ -268,6 +294,8 @@ impl Type {
             Type::Array(member) => member.name_of_array(),
             Type::Time => "time without time zone",
             Type::Uuid => "uuid",
+            Type::Character(_) => "character",
+            Type::Range(of) => of.range().2,
         }
     }
 }
@@ -277,6 +305,9 @@ impl std::fmt::Display for Type {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Type::Decimal { precision: Some(precision), scale } => write!(f, "numeric({precision},{scale})"),
+            // In SQL, `character` alone has a length of 1.
+            &Type::BPCHAR => f.write_str("bpchar"),
+            Type::Character(chars) => write!(f, "character({chars})"),
             Type::Array(member) => write!(f, "{}[]", member.ty()),
             _ => f.write_str(self.name()),
         }

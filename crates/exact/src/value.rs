@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::nested::code::{self, Item};
 use crate::numeric::{Rounding, write_decimal};
-use crate::{Code, Dates, Error, Interval, Numeric, Result, Type, calendar, moment, nested, uuid};
+use crate::{Code, Dates, Error, Interval, Numeric, Result, Type, calendar, character, moment, nested, range, uuid};
 
 /// `==` is identity: 1.0 and 1.00 differ. [`Value::compare`] is SQL's comparison.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,6 +77,8 @@ impl Value {
             Type::Decimal { .. } | Type::Numeric => Ok(Value::Numeric(Numeric::parse(text)?.fit(ty)?)),
             Type::Text => Ok(Value::Text(text.into())),
             Type::Json | Type::Jsonb | Type::Array(_) => nested::parse(text, ty, Dates::default()),
+            Type::Character(chars) => character::parse(text, chars),
+            Type::Range(of) => range::parse(text, of.ty(), Dates::default()),
             Type::Date | Type::Timestamp | Type::Timestamptz | Type::Time => {
                 moment::DateOrder::MonthFirst.read(text, ty)
             }
@@ -171,6 +173,10 @@ impl Value {
             Value::Text(code) if let Some(member) = ty.member() => {
                 out.extend(nested::array::text(code, member, Dates::default()).expect("UTC shows any instant").bytes())
             }
+            Value::Text(code) if let Some(of) = ty.bound() => {
+                out.extend(range::text(code, of, Dates::default()).expect("UTC shows any instant").bytes())
+            }
+            Value::Text(held) if let Type::Character(chars) = ty => out.extend(character::padded(held, chars).bytes()),
             Value::Text(text) => out.extend_from_slice(text.as_bytes()),
             Value::Timestamp(micros) if ty == Type::Time => moment::write_time(*micros as u64, out),
             Value::Date(days) => moment::write_date((*days).into(), out),
@@ -194,6 +200,8 @@ impl Value {
         let name = match ty {
             Type::Timestamp => "timestamp",
             Type::Timestamptz => "timestamptz",
+            Type::Character(_) => "bpchar",
+            Type::Array(crate::MemberType::Character) => "bpchar[]",
             _ => ty.name(),
         };
         let Some(text) = self.to_text(ty) else { return format!("NULL::{name}") };
@@ -254,8 +262,12 @@ impl Value {
         match (self, to) {
             _ if from == to => Ok(self.clone()),
             (Value::Null, _) => Ok(Value::Null),
+            (Value::Text(held), _) if let Type::Character(chars) = from => {
+                character::as_read_by(held, chars, to).cast(Type::Text, to)
+            }
+            (_, Type::Character(_)) if from != Type::Text => self.cast(from, Type::Text)?.cast(Type::Text, to),
             _ if from.is_nested() => nested::cast(self, from, to, Dates::default()),
-            (Value::Text(text), _) => Value::parse(text, to),
+            (Value::Text(text), _) if from.bound().is_none() => Value::parse(text, to),
             (Value::Bool(truth), Type::Text) => Ok(Value::Text(truth.to_string().into())),
             (_, Type::Text) => Ok(Value::Text(text().into())),
             (Value::Bool(truth), Type::Int4) => Ok(Value::Int((*truth).into())),

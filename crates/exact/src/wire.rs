@@ -6,7 +6,7 @@ use num_traits::Signed;
 use crate::calendar::{self, Civil};
 use crate::numeric::{MAX_SCALE, Rounding, big_ten, not_finite};
 use crate::value::utf8;
-use crate::{Code, Error, Interval, Numeric, Result, Type, Value, nested, uuid};
+use crate::{Code, Error, Interval, Numeric, Result, Type, Value, nested, range, uuid};
 
 /// The day that PostgreSQL counts from.
 const EPOCH_DAYS: i64 = Civil::new(2000, 1, 1).days();
@@ -38,7 +38,8 @@ impl Value {
                 _ => return Err(Error::new(Code::DATETIME_OVERFLOW, "time out of range")),
             },
             Type::Jsonb => Value::parse(utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?, ty)?,
-            Type::Json => Value::parse(utf8(bytes)?, ty)?,
+            Type::Json | Type::Character(_) => Value::parse(utf8(bytes)?, ty)?,
+            Type::Range(of) => range::read_binary(bytes, of.ty())?,
             Type::Array(member) => nested::array::read_binary(bytes, member.ty())?,
             Type::Date => match i32::from_be_bytes(exactly(bytes)?) {
                 i32::MIN | i32::MAX => return Err(not_finite("infinity")),
@@ -75,6 +76,8 @@ impl Value {
                 self.write_text(ty, out);
             }
             (_, Type::Array(member)) => self.write_array(member.ty(), member.ty().oid_and_size().0, out),
+            (_, Type::Character(_)) => return self.write_text(ty, out),
+            (Value::Text(code), Type::Range(of)) => range::write_binary(code, of.ty(), out),
             (Value::Text(text), Type::Uuid) => out.extend(uuid::parse(text).expect("it was read").to_be_bytes()),
             (Value::Text(text), _) => out.extend_from_slice(text.as_bytes()),
             (Value::Timestamp(micros), Type::Time) => out.extend(micros.to_be_bytes()),

@@ -128,7 +128,7 @@ fn text_of(written: quoted::Text, arguments: &[Argument]) -> Result<Option<Strin
         quoted::Text::Placeholder(name) => name,
     };
     match name[1..].parse::<usize>().ok().and_then(|number| arguments.get(number.checked_sub(1)?)) {
-        Some(Argument::Untyped(Some(text))) => Ok(Some(text.clone())),
+        Some(Argument::Untyped(Some(text)) | Argument::Varchar(text)) => Ok(Some(text.clone())),
         Some(Argument::Character(text)) => Ok(Some(text.trim_end_matches(' ').to_owned())),
         Some(Argument::Typed(Value::Text(text), _)) => Ok(Some(text.to_string())),
         Some(Argument::Pending(_)) => Ok(None),

@@ -18,7 +18,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use sqlparser::tokenizer::Token;
 
-use crate::build::aggregate::AggregateFunction;
+use crate::bind::call::has_own_rule;
 use crate::parse::tokens::{closing_parenthesis, raw_tokens};
 use crate::syntax::{ANSWER_FUNCTIONS, start};
 use crate::{Mention, Name, Rewritten, quote, string_literal};
@@ -27,11 +27,6 @@ use crate::{Mention, Name, Rewritten, quote, string_literal};
 pub(crate) const DEFINITION: &str = "as defined";
 /// Stands for a definition inside itself. It has only the signature.
 pub(crate) const CYCLE: &str = "as being defined";
-
-/// The calls that the binder has a rule of its own for.
-const SPECIAL: &str = "array cube cume_dist current_date current_timestamp date dense_rank first_value float8 generate_series \
-    grouping int2 int4 int8 lag last_value lead localtimestamp make_interval mode now nth_value ntile percent_rank \
-    percentile_cont percentile_disc random rank rollup row row_number string_agg substr text transaction_timestamp unnest";
 
 /// `CREATE [OR REPLACE] FUNCTION`
 #[derive(Clone, Debug)]
@@ -142,8 +137,8 @@ pub fn function_name(identity: &str) -> &str {
 
 /// Whether a call of this name is never one of a user's function.
 pub fn is_built_in(name: &str) -> bool {
-    AggregateFunction::named(name).is_some()
-        || SPECIAL.split(' ').chain(["as stored", DEFINITION, CYCLE]).any(|special| special == name)
+    has_own_rule(name)
+        || ["random", "as stored", DEFINITION, CYCLE].contains(&name)
         || ANSWER_FUNCTIONS.contains(&name)
         || ["pg_catalog.", "whatif."].iter().any(|schema| name.starts_with(schema))
         || Function::named(name).is_ok()

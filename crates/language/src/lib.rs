@@ -36,8 +36,8 @@ pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::types::declared as declared_type;
 pub use bind::{
-    Argument, Binder, Declared, Mark, Relations, Shown, Traceable, column_name_of_type, fallback_column_name,
-    own_column_name, refuses_a_misreading,
+    Argument, Binder, Declared, Mark, PROPOSED, Relations, Shown, Traceable, UniqueKey, column_name_of_type,
+    fallback_column_name, own_column_name, refuses_a_misreading,
 };
 pub use constraint::{CheckText, DropIndex, KeyKind, ReferenceOptions, WrittenConstraint, WrittenRule};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
@@ -51,7 +51,7 @@ pub use name_list::split_names;
 pub use parse::{
     HasColumn, columns_written, identifiers, long_names, notice_of_truncation, parse, truncated, with_names_truncated,
 };
-pub use query::{FEEDS_NOTHING, Field, Query, Recipient, feeding_nothing};
+pub use query::{FEEDS_NOTHING, Field, Query, feeding_nothing};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use rights::{Annotate, Granted, MembershipChange, Object, PUBLIC, Privilege, PrivilegeChange};
 pub use scenario::{BoundChange, BoundMerge, Change, Edit, Effect, JoinedChange, Scenario};
@@ -62,8 +62,8 @@ pub use statement::{
 };
 pub use stored_literal::with_literals_as_stored;
 pub use syntax::{
-    Condition, Insert, Name, Select, Step, StepId, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary, quote,
-    quote_relation, quote_with_schema,
+    Condition, ConflictTarget, Insert, Name, Select, Step, StepId, TEMPORARY_SCHEMA, WhatIf, in_schema, is_temporary,
+    quote, quote_relation, quote_with_schema,
 };
 pub use table::{Table, TableColumn};
 

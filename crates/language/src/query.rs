@@ -30,6 +30,7 @@ impl Field {
         match (self.ty, self.declared.map(|it| it.ty)) {
             (Type::Decimal { scale, .. }, Some(ty @ Type::Decimal { scale: same, .. })) if scale == same => ty,
             (Type::Decimal { .. }, _) => Type::Numeric,
+            (ty @ Type::Character(_), declared) if declared != Some(ty) => Type::BPCHAR,
             (ty, _) => ty,
         }
     }
@@ -56,15 +57,6 @@ pub struct Query {
     /// Has one column for each field, in order.
     pub plan: Plan,
     pub fields: Vec<Field>,
-}
-
-/// Who takes the rows of a whole `SELECT`.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Recipient {
-    /// They are sent as they are.
-    Client,
-    /// They are stored, compared or computed with.
-    Statement,
 }
 
 /// Stands before the name of a table, in a plan that is bound for tracing, where its rows feed nothing. No name has it.

@@ -492,7 +492,9 @@ impl Statement {
 
     /// Fails if a question in its `FROM` names a query of a `WITH` around it, which it cannot see.
     pub fn check_questions(&self) -> exact::Result<()> {
-        let in_step = |step: &std::sync::Arc<Step>| crate::syntax::check_questions_in(&step.verb);
+        let in_step = |step: &std::sync::Arc<Step>| {
+            crate::syntax::check_questions_in(&step.verb).and_then(|()| crate::syntax::check_questions_in(&step.tail))
+        };
         self.command.what_if().into_iter().flatten().flat_map(WhatIf::steps).try_for_each(in_step)?;
         if let Command::Explore { how, .. } = &self.command {
             how.queries().try_for_each(Select::check_questions)?;

@@ -89,6 +89,37 @@ pub struct Step {
     pub(crate) alias: Option<Name>,
     pub(crate) verb: Verb,
     pub(crate) origin: Origin,
+    pub(crate) tail: Tail,
+}
+
+/// The clauses that only a change which is stored may end with.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Tail {
+    pub on_conflict: Option<Arc<OnConflict>>,
+    pub returning: Vec<ast::SelectItem>,
+}
+
+/// `ON CONFLICT [target] DO NOTHING | DO UPDATE SET … [WHERE …]`
+#[derive(Debug)]
+pub(crate) struct OnConflict {
+    pub target: ConflictTarget,
+    /// Absent for `DO NOTHING`. It is a [`Verb::Update`] without tables of its own.
+    pub update: Option<Verb>,
+}
+
+/// The unique keys whose conflicts an `INSERT` settles.
+#[derive(Clone, Debug)]
+pub enum ConflictTarget {
+    AnyKey,
+    Columns(Vec<Name>),
+    Constraint(Name),
+}
+
+impl Visit for Tail {
+    fn visit<V: Visitor>(&self, visitor: &mut V) -> ControlFlow<V::Break> {
+        self.on_conflict.iter().try_for_each(|clause| clause.update.visit(visitor))?;
+        self.returning.visit(visitor)
+    }
 }
 
 /// Where a scenario's statement was written.

@@ -230,6 +230,7 @@ impl Step {
             alias,
             verb,
             origin: Origin::Sent,
+            tail: Default::default(),
         }
     }
 
@@ -260,7 +261,8 @@ impl Step {
             Verb::Delete { .. } => crate::Privilege::Delete,
             _ => crate::Privilege::Update,
         };
-        let Verb::Merge(merge) = &self.verb else { return vec![of(&self.verb)] };
+        let update = self.tail.on_conflict.iter().flat_map(|clause| &clause.update);
+        let Verb::Merge(merge) = &self.verb else { return [&self.verb].into_iter().chain(update).map(of).collect() };
         merge.matched.iter().chain(&merge.unmatched).filter_map(|when| when.action.as_ref()).map(of).collect()
     }
 
@@ -269,7 +271,17 @@ impl Step {
         matches!(self.verb, Verb::Merge(_))
     }
 
-    /// Whether it only adds rows.
+    /// What its `ON CONFLICT` names, if it has that.
+    pub fn conflict_target(&self) -> Option<&crate::ConflictTarget> {
+        self.tail.on_conflict.as_ref().map(|clause| &clause.target)
+    }
+
+    /// Whether it has `RETURNING`.
+    pub fn returns_rows(&self) -> bool {
+        !self.tail.returning.is_empty()
+    }
+
+    /// Whether it is an `INSERT`.
     pub fn is_insert(&self) -> bool {
         matches!(self.verb, Verb::Insert(_))
     }
@@ -281,7 +293,9 @@ impl Step {
 
     /// What its subqueries, its `FROM` and its `USING` read, by the names of [`crate::Statement::relations`].
     pub fn relations(&self) -> BTreeSet<String> {
-        if self.is_joined { relations_in(&self.verb) } else { BTreeSet::new() }
+        let mut relations = relations_in(&self.tail);
+        relations.extend(self.is_joined.then(|| relations_in(&self.verb)).into_iter().flatten());
+        relations
     }
 
     /// A whole statement that has it as its scenario, and reads nothing else.

@@ -58,7 +58,9 @@ impl Committing for Commit<'_> {
     }
 
     fn check_constraints<'f>(&'f self, tables: &'f [tables::Merged]) -> BoxFuture<'f, Result<()>> {
-        Box::pin(constraints::check_merged(self.call, tables))
+        Box::pin(async move {
+            constraints::check_merged(self.call, tables).await.map_err(|breach| self.call.transaction.at_commit(breach))
+        })
     }
 
     fn cut<'f>(

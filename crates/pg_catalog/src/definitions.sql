@@ -115,6 +115,10 @@ SELECT id AS oid, name AS typname, 11 AS typnamespace, 10 AS typowner, length AS
        member AS typelem, array_type AS typarray, input AS typinput, output AS typoutput, receive AS typreceive, send AS typsend,
        alignment AS typalign, storage AS typstorage, -1 AS typtypmod, 0 AS typndims, collation_id AS typcollation
 FROM given.types;
+CREATE VIEW pg_catalog.pg_range AS
+SELECT id AS rngtypid, 0 AS rngcollation,
+       CASE id WHEN 3904 THEN 23 WHEN 3906 THEN 1700 WHEN 3908 THEN 1114 WHEN 3910 THEN 1184 WHEN 3912 THEN 1082 ELSE 20 END AS rngsubtype
+FROM given.types WHERE kind = 'r';
 
 -- The column pending is ours.
 CREATE VIEW pg_catalog.pg_roles AS
@@ -331,7 +335,8 @@ CREATE FUNCTION pg_collation_is_visible(wanted oid) RETURNS bool RETURN true;
 
 -- Descriptions
 
-CREATE FUNCTION format_type(wanted oid, modifier int4) RETURNS text RETURN CASE WHEN wanted = 0 THEN '-' ELSE (
+CREATE FUNCTION format_type(wanted oid, modifier int4) RETURNS text RETURN CASE WHEN wanted = 0 THEN '-'
+  WHEN wanted = 1042 AND modifier = -1 THEN 'bpchar' WHEN wanted = 1014 AND modifier = -1 THEN 'bpchar[]' ELSE (
   SELECT replace(sql_name, '[]', '') || coalesce('(' || CASE ltrim(name, '_')
     WHEN 'numeric' THEN _pg_numeric_precision(1700, modifier) || ',' || _pg_numeric_scale(1700, modifier)
     ELSE _pg_char_max_length(CASE name WHEN '_varchar' THEN 1043 ELSE id END, modifier)::text END || ')', '')

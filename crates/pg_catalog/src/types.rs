@@ -162,6 +162,8 @@ impl PgType {
             "uuid" => Type::Uuid,
             "json" => Type::Json,
             "jsonb" => Type::Jsonb,
+            "bpchar" => Type::BPCHAR,
+            name if let Some(range) = Type::ranges().find(|ty| ty.name() == name) => range,
             _ if let Some(member) = self.member().filter(|_| !self.is_vector()) => member.held_as().declared_array(),
             _ => Type::Text,
         }
@@ -212,10 +214,11 @@ pub fn text(text: impl AsRef<str>) -> Value {
     Value::Text(text.as_ref().into())
 }
 
-/// The precision and scale of a type that is declared with them, as PostgreSQL encodes those. It is -1 for any other.
+/// The length, or the precision and scale, of a type that is declared with them, as PostgreSQL encodes those. It is -1 for any other.
 pub fn modifier_of(ty: Type) -> i32 {
     match ty.innermost() {
         Type::Decimal { precision: Some(digits), scale } => (i32::from(digits) << 16 | i32::from(scale)) + 4,
+        Type::Character(chars @ 1..) => i32::from(chars) + 4,
         _ => -1,
     }
 }

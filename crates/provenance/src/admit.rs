@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{ColumnStatistics, Edited, Fresh, Plan};
-use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Type, Value};
+use exact::{Aggregate, Bounds, Code, Column, Error, Expr, Fold, Function, Result, Value};
 use language::{Action, Change, Class, Declaration, Domain, Edit, Scenario, Table};
 
 use crate::build::{is_null, is_true, name, not, same};
@@ -275,8 +275,7 @@ fn breach(
 /// Whether a value has stayed just as it was. A query can tell 1.5 from 1.50, so a statement that turns one into the
 /// other changes the row.
 fn identical(old: Column, new: Column) -> Result<Expr> {
-    let ty = if old.ty.has_synonyms() { Type::Text } else { old.ty };
-    Ok(same(Expr::from(old).cast(ty)?, Expr::from(new).cast(ty)?))
+    Ok(same(Expr::from(old).spelling()?, Expr::from(new).cast(old.ty)?.spelling()?))
 }
 
 /// The values that a class lets a column be given.

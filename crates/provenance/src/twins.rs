@@ -83,7 +83,7 @@ impl Twins<'_> {
             for (_, column) in row {
                 window.partition.push(self.sortable(&mut rows, column)?);
                 if column.ty.has_synonyms() {
-                    let spelling = name(&mut rows, Expr::from(column).cast(Type::Text)?, self.fresh);
+                    let spelling = name(&mut rows, Expr::from(column).spelling()?, self.fresh);
                     window.tie_breakers.push(SortKey::ascending(spelling));
                 }
             }

@@ -242,8 +242,9 @@ impl Conversation {
             let server = self.server.clone();
             Box::pin(self.inquiry(&server, statement, arguments.to_vec()).run(&mut self.session, notices)).await?
         };
-        // What gives rows has written nothing, so it may still be refused.
-        if matches!(outcome, Outcome::Rows(_) | Outcome::CopyOut(_)) {
+        // What gives rows has written nothing, unless by `RETURNING`, so it may still be refused.
+        if matches!(outcome, Outcome::Rows(_) | Outcome::CopyOut(_)) && !matches!(statement.command, Command::Change(_))
+        {
             entry.await_record(statement, self.session.user().role).await?;
         }
         Ok((outcome, column_types))

@@ -5,20 +5,22 @@
 use algebra::Plan;
 use capture::ask;
 use constraints::{Touch, check_edit, check_restricted, check_written};
-use dataflow::Batches;
+use dataflow::{Batches, Input};
 use edits::Divisible;
-use exact::{Column, Expr, Result, Value};
+use exact::{Column, Error, Expr, Result, Value};
 use fallback::Fallback;
 use futures::{StreamExt, TryStreamExt};
-use language::{BoundChange, BoundMerge, CreateTableAs, Edit, Effect, Recipient, Step, WhatIf};
+use language::{
+    BoundChange, BoundMerge, Change, CreateTableAs, Edit, Effect, JoinedChange, PROPOSED, Query, Step, Table, WhatIf,
+};
 use load::Loader;
-use statement::{Call, Scope};
+use statement::{Call, Rows, Scope};
 use tables::{Entry, Kind};
 use term_executor::Batch;
 
 use crate::lots::{change_in_lots, latest};
 use crate::outcome::Outcome;
-use crate::{definition, query};
+use crate::{definition, query, upsert};
 
 pub(crate) async fn change(
     call: &Call,
@@ -28,25 +30,57 @@ pub(crate) async fn change(
     step: &Step,
 ) -> Result<Outcome> {
     let table = &scope.get(Kind::Table, &step.target)?.entry;
-    let tables = Tables { call, scope, what_if, being_changed: (!step.is_insert()).then_some(&step.target.text) };
+    let reads_stored_rows = !step.is_insert() || step.conflict_target().is_some();
+    let tables = Tables { call, scope, what_if, being_changed: reads_stored_rows.then_some(&step.target.text) };
     if step.is_merge() {
         let bound = call.bind(scope, |mut binder| binder.merge(step, &table.table))?;
         let rows = Box::pin(merge(loader, &tables, table, bound)).await?;
         return Ok(Outcome::Done(format!("MERGE {rows}")));
     }
     let bound = call.bind(scope, |mut binder| binder.change(step, &table.table))?;
+    let returning = call.bind(scope, |mut binder| binder.returning(step, &table.table))?;
+    let (mut stored, tag) = (vec![], tag_of(&bound));
+    let count = match step.is_insert() && (returning.is_some() || step.conflict_target().is_some()) {
+        true => {
+            stored = Box::pin(upsert::insert(&tables, loader, step, table, bound)).await?;
+            stored.len() as u64
+        }
+        false => Box::pin(carry_out(loader, &tables, table, bound)).await?,
+    };
+    let Some(Query { plan, fields }) = returning else { return Ok(Outcome::Done(format!("{tag} {count}"))) };
+    // The scope still has the versions that the statement began with. An error here must undo it, so no row is sent before all are there.
+    let rows = Box::pin(tables.rows_over_proposed(plan, &table.table, &stored)).await?;
+    if rows.len() as u64 != count {
+        return Err(Error::unsupported("RETURNING for a row that has several partners in FROM or USING")
+            .with_hint("Nothing was changed. Test for the partners with EXISTS, or leave one for each row."));
+    }
+    Ok(Outcome::Rows(Rows { tag: Some(tag), ..Rows::of_values(fields, &rows) }))
+}
+
+/// What the command tag has before the count of rows.
+fn tag_of(change: &BoundChange) -> &'static str {
+    match change {
+        BoundChange::Plain(Change { edit: Edit::Insert { .. }, .. })
+        | BoundChange::Joined(JoinedChange { effect: Effect::Insert, .. }) => "INSERT 0",
+        BoundChange::Plain(Change { edit: Edit::Delete { .. }, .. })
+        | BoundChange::Joined(JoinedChange { effect: Effect::Delete, .. }) => "DELETE",
+        _ => "UPDATE",
+    }
+}
+
+/// Gives the count of rows.
+async fn carry_out(loader: &Loader, tables: &Tables<'_>, table: &Entry, bound: BoundChange) -> Result<u64> {
+    let call = tables.call;
     let edit = match bound {
         BoundChange::Plain(change) => change.edit,
         BoundChange::Joined(joined) if joined.effect == Effect::Insert => {
             let rows = tables.insert(loader, table, joined.rows).await?;
-            check_written(call, table, Touch::Inserts).await?;
-            return Ok(Outcome::Done(format!("INSERT 0 {rows}")));
+            return check_written(call, table, Touch::Inserts).await.map(|()| rows);
         }
-        BoundChange::Joined(joined) => match edits::inline(joined.clone(), &tables).await {
+        BoundChange::Joined(joined) => match edits::inline(joined.clone(), tables).await {
             Err(error) if Fallback::InLots.follows(&error) => {
                 let (_, rows) = tables.change_in_lots(loader, table, Divisible::of_change(&joined)).await?;
-                check_written(call, table, Touch::Anything).await?;
-                return Ok(changed(joined.effect == Effect::Delete, rows));
+                return check_written(call, table, Touch::Anything).await.map(|()| rows);
             }
             change => change?.edit,
         },
@@ -55,11 +89,7 @@ pub(crate) async fn change(
     if rows > 0 {
         check_edit(call, table, &edit).await?;
     }
-    Ok(changed(matches!(edit, Edit::Delete { .. }), rows))
-}
-
-fn changed(are_deleted: bool, rows: u64) -> Outcome {
-    Outcome::Done(format!("{} {rows}", if are_deleted { "DELETE" } else { "UPDATE" }))
+    Ok(rows)
 }
 
 /// Each step writes to the version that the one before has left, and all read those that the statement began with. Gives the
@@ -115,27 +145,31 @@ pub(crate) async fn create_table_as(
             casts.iter().map(|cast| cast.evaluate(batch.rows, &|column| batch.columns[column.id as usize].clone()));
         std::future::ready(columns.collect::<Result<_>>().map(|columns| Batch { rows: batch.rows, columns }))
     };
-    let rows = query::rows(call, scope, what_if, &create.select, Recipient::Statement, None)
-        .await?
-        .batches
-        .and_then(stored)
-        .boxed();
+    let rows = query::rows(call, scope, what_if, &create.select, None).await?.batches.and_then(stored).boxed();
     Ok(Outcome::Done(format!("SELECT {}", load::insert_rows(call, loader, &table, rows).await?)))
 }
 
 /// What a statement's subqueries read.
-struct Tables<'a> {
-    call: &'a Call,
-    scope: &'a Scope,
+pub(crate) struct Tables<'a> {
+    pub call: &'a Call,
+    pub scope: &'a Scope,
     /// The session's scenario, if the statement reads a capture.
     what_if: &'a WhatIf,
-    /// The table of an `UPDATE` or a `DELETE`, whose rows have to be those that are stored.
+    /// The table of an `UPDATE`, a `DELETE` or an `ON CONFLICT`, whose rows have to be those that are stored.
     being_changed: Option<&'a str>,
 }
 
 impl Tables<'_> {
     fn are_plain(&self) -> bool {
         self.what_if.is_empty() && query::reads_only_tables(self.scope)
+    }
+
+    /// The rows of a plan that may also read these whole rows of the table, as [`PROPOSED`].
+    pub async fn rows_over_proposed(&self, plan: Plan, table: &Table, rows: &[Vec<Value>]) -> Result<Vec<Vec<Value>>> {
+        let (mut scope, types) = (self.scope.clone(), Vec::from_iter(table.columns.iter().map(|column| column.ty)));
+        let proposed = Table { name: PROPOSED.into(), ..table.clone() };
+        scope.views.insert(PROPOSED.into(), (proposed, Input::of_values(&types, rows)));
+        edits::few_rows(plan, &Tables { scope: &scope, ..*self }).await
     }
 
     /// Adds the plan's rows to the table. Gives their count.

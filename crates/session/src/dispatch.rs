@@ -8,7 +8,7 @@ use capture::{ask, build, explore, scenarios, why_not};
 use exact::{Code, Dates, Error, Result, Value, ZoneRules};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use language::{Argument, Binder, Command, Coordinate, CopyTo, Field, Recipient, Statement, WhatIf};
+use language::{Argument, Binder, Command, Coordinate, CopyTo, Field, Statement, WhatIf};
 use load::{Copying, Loader, backup};
 use statement::{Call, ResultShape, Rows, Scope};
 use tables::Kind;
@@ -160,7 +160,10 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
             binder.merge(step, &scope.get(Kind::Table, &step.target)?.entry.table).map(|_| None)?
         }
         Command::Change(step) => {
-            binder.change(step, &scope.get(Kind::Table, &step.target)?.entry.table).map(|_| None)?
+            let table = &scope.get(Kind::Table, &step.target)?.entry.table;
+            binder.change(step, table)?;
+            binder.update_on_conflict(step, table, &language::UniqueKey::default())?;
+            binder.returning(step, table)?.map(|query| query.fields)
         }
         Command::Insert(insert) => binder.insert(insert).map(|_| None)?,
         _ => None,
@@ -329,8 +332,7 @@ async fn run_resolved(
         let is_held = call.is_held && depth == 0;
         return Ok((Outcome::Rows(if is_held { rows.at_hand(&call.dataflow).boxed().await? } else { rows }), None));
     }
-    let recipient = if depth == 0 { Recipient::Client } else { Recipient::Statement };
-    let outcome = match carry_out(call, loader, resolver, &scope, &what_if, resolved, recipient).await? {
+    let outcome = match carry_out(call, loader, resolver, &scope, &what_if, resolved).await? {
         Outcome::Rows(rows) if call.is_held => Outcome::Rows(keeping_own_files(hold, rows)),
         outcome => outcome,
     };
@@ -384,7 +386,6 @@ async fn carry_out(
     scope: &Arc<Scope>,
     what_if: &WhatIf,
     resolved: &Resolved<'_>,
-    recipient: Recipient,
 ) -> Result<Outcome> {
     match &resolved.statement().command {
         Command::CreateTable(create) => {
@@ -461,15 +462,15 @@ async fn carry_out(
             Copying::FromClient(copy) => Outcome::CopyIn(copy),
         }),
         Command::CopyTo(CopyTo { select, options, path: Some(path), overwrites, .. }) => {
-            let rows = query::rows(call, scope, what_if, select, recipient, None).await?;
+            let rows = query::rows(call, scope, what_if, select, None).await?;
             crate::copy::to_file(call, loader, rows, path, options, *overwrites).boxed().await
         }
         Command::CopyTo(CopyTo { select, options, .. }) => {
-            query::copy_out(query::rows(call, scope, what_if, select, recipient, None).await?, options, call.dates)
+            query::copy_out(query::rows(call, scope, what_if, select, None).await?, options, call.dates)
                 .map(Outcome::CopyOut)
         }
         Command::Select { explain, select, .. } => {
-            query::rows(call, scope, what_if, select, recipient, *explain).await.map(Outcome::Rows)
+            query::rows(call, scope, what_if, select, *explain).await.map(Outcome::Rows)
         }
         Command::CreateCapture(create) => {
             let Command::CreateCapture(written) = &resolved.qualified.command else {

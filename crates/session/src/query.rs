@@ -7,7 +7,7 @@ use dataflow::{Batches, Executor, Flow, statistics};
 use exact::{Dates, Error, Result, Type, Value};
 use fallback::Fallback;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use language::{CopyOptions, Explain, Recipient, Select, WhatIf};
+use language::{CopyOptions, Explain, Select, WhatIf};
 use load::Dialect;
 use statement::{Call, Rows, Scope};
 use term_executor::Batch;
@@ -20,12 +20,11 @@ pub(crate) async fn rows(
     scope: &Scope,
     what_if: &WhatIf,
     select: &Select,
-    recipient: Recipient,
     explain: Option<Explain>,
 ) -> Result<Rows> {
     let start = || match what_if.is_empty() && reads_only_tables(scope) && explain != Some(Explain::Analyze) {
-        true => plain(call, scope, select, recipient, explain.is_some()).boxed(),
-        false => ask::select(call, scope, what_if, select, recipient, explain).boxed(),
+        true => plain(call, scope, select, explain.is_some()).boxed(),
+        false => ask::select(call, scope, what_if, select, explain).boxed(),
     };
     let rows = Rows::when_there_is_room(&call.dataflow, start).await?;
     Ok(Rows { batches: call.interrupt.clone().guard_stream(rows.batches), ..rows })
@@ -35,8 +34,8 @@ pub(crate) fn reads_only_tables(scope: &Scope) -> bool {
     scope.answers.is_empty() && scope.pinned.is_empty() && !scope.stored.keys().any(|name| scope.is_capture(name))
 }
 
-async fn plain(call: &Call, scope: &Scope, select: &Select, recipient: Recipient, explain: bool) -> Result<Rows> {
-    let query = call.bind(scope, |binder| binder.for_recipient(recipient).query(select))?;
+async fn plain(call: &Call, scope: &Scope, select: &Select, explain: bool) -> Result<Rows> {
+    let query = call.bind(scope, |mut binder| binder.query(select))?;
     if explain {
         let inputs = scope.inputs();
         let plan = algebra::optimize(query.plan, &statistics(&inputs))?;

@@ -11,11 +11,19 @@ use language::Field;
 pub struct Rows {
     pub fields: Vec<Field>,
     pub batches: Batches,
-    /// The command tag, if it is not `SELECT` and the count of rows.
+    /// The words of the command tag, unless they are `SELECT`.
     pub tag: Option<&'static str>,
 }
 
 impl Rows {
+    /// The command tag, once so many rows have been sent.
+    pub fn command_tag(tag: Option<&str>, count: u64) -> String {
+        match tag.unwrap_or("SELECT") {
+            words @ ("SELECT" | "INSERT 0" | "UPDATE" | "DELETE") => format!("{words} {count}"),
+            words => words.into(),
+        }
+    }
+
     /// A few rows that are at hand.
     pub fn of_values(fields: Vec<Field>, rows: &[Vec<Value>]) -> Rows {
         let types: Vec<_> = fields.iter().map(|field| field.ty).collect();

@@ -45,6 +45,8 @@ pub struct Transaction {
     pub(crate) at_stake: Mutex<Vec<String>>,
     /// The rights on which its commit depends.
     pub needs: crate::Needs,
+    /// See [`Transaction::note_free_keys`].
+    has_found_keys_free: std::sync::atomic::AtomicBool,
     /// Those of the statement that is running.
     named: Mutex<Named>,
     /// What a search path was made from, before there was a snapshot.
@@ -111,6 +113,7 @@ impl Transaction {
             holds: Arc::default(),
             at_stake: Mutex::default(),
             needs: Default::default(),
+            has_found_keys_free: Default::default(),
             named: Mutex::default(),
             foreseen: Mutex::default(),
         }
@@ -310,6 +313,25 @@ impl Transaction {
     /// Notes that the transaction's outcome depends on the rows or the text that a name stands for.
     pub fn note_read(&self, name: &str) {
         self.read.lock().note(name, Aspect::Contents);
+    }
+
+    /// Notes that it inserts rows only because it has found their keys free, as `ON CONFLICT` does.
+    pub fn note_free_keys(&self) {
+        self.has_found_keys_free.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// What its commit is to say of a constraint that it breaks only together with another transaction. A key that was free and has
+    /// been taken is a conflict, after which the statement may well succeed.
+    pub fn at_commit(&self, breach: exact::Error) -> exact::Error {
+        match breach.code == exact::Code::NOT_UNIQUE
+            && self.has_found_keys_free.load(std::sync::atomic::Ordering::Relaxed)
+        {
+            true => exact::Error::new(
+                crate::CONFLICT,
+                "could not serialize access due to a concurrent insert of the same key",
+            ),
+            false => breach,
+        }
     }
 
     /// Notes that it depends on the definition that a name stands for, or on there being none.

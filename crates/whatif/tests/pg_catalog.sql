@@ -8,6 +8,7 @@ SELECT view_name, table_name FROM information_schema.view_table_usage WHERE view
 SELECT schemaname, tablename FROM pg_tables WHERE schemaname = 'sales' UNION SELECT schemaname, viewname FROM pg_views WHERE schemaname = 'public' ORDER BY 2
 SELECT DISTINCT refobjid::regclass FROM pg_depend d JOIN pg_rewrite r ON r.oid = d.objid WHERE ev_class = 'cheap'::regclass AND refobjid <> ev_class
 SELECT obj_description('sales'::regnamespace, 'pg_namespace'), to_regclass('nothing'), to_regclass('PLANS'), to_regtype('integer'), 'character varying(3)'::regtype::oid, 1700::regtype
+SELECT typname, typtype, rngsubtype FROM pg_type JOIN pg_range ON rngtypid = oid ORDER BY 1
 SELECT typname, typlen, typreceive, typarray::regtype FROM pg_type WHERE oid = ANY ('{16,23,1043,1700}') ORDER BY oid
 SELECT pg_size_pretty(size) FROM (VALUES (0::bigint), (10240), (20000000), (30000000000)) AS sizes (size)
 SELECT * FROM pg_index WHERE indrelid = 'plans'::regclass

@@ -142,6 +142,7 @@ pub fn same_value_as(expr: &Expr) -> Option<Column> {
             let lossless = match (args[0].ty(), *ty) {
                 (Type::Decimal { scale: from, .. }, Type::Decimal { scale: to, .. }) => from <= to,
                 (Type::Decimal { .. }, Type::Numeric) => true,
+                (Type::Character(_), Type::Text) => true,
                 (from, to) => from.is_integer() && to.is_integer(),
             };
             same_value_as(&args[0]).filter(|_| lossless)

@@ -1,4 +1,4 @@
-//! JSON and arrays: their values, and the calls that take or give them. Only *nested* cases have any.
+//! JSON and arrays: their values, and the calls that take or give them. Ranges and `character`s come up inside calls. Only *nested* cases have any.
 //!
 //! Each number inside a value has one spelling, or it would be open which of two equal values a group keeps.
 
@@ -43,6 +43,11 @@ pub(super) fn returning(kind: Kind) -> Option<Templates> {
             (1, "({n} > ALL ({a}))"),
             (2, "({a} && {a})"),
             (1, "({a} @> {a})"),
+            (2, "(CAST({t} AS char(2)) = {t})"),
+            (2, "(CAST({t} AS char(1)) < CAST({t} AS char(3)))"),
+            (2, "(numrange({n}, NULL, '(]') @> CAST({n} AS numeric))"),
+            (1, "(daterange({d}, NULL) && daterange(NULL, {d}, '[]'))"),
+            (2, "(({d}, {d}) OVERLAPS ({d}, {d}))"),
         ],
         Kind::Integer => &[
             (3, "({a})[1]"),
@@ -50,6 +55,7 @@ pub(super) fn returning(kind: Kind) -> Option<Templates> {
             (2, "cardinality({a})"),
             (1, "array_position({a}, {i})"),
             (1, "jsonb_array_length({j} -> 'list')"),
+            (1, "upper(int8range(NULL, {i}, '[]') - int8range({i}, NULL))"),
         ],
         Kind::Number => &[(4, "({j} ->> 'n')::numeric"), (1, "({j} -> 'n')::numeric"), (1, "(ARRAY[{n}, {n}])[{i}]")],
         Kind::Text => &[
@@ -59,6 +65,8 @@ pub(super) fn returning(kind: Kind) -> Option<Templates> {
             (1, "jsonb_typeof({j} -> 'a')"),
             (1, "CAST({j} AS text)"),
             (1, "array_to_string({a}, '-')"),
+            (2, "concat(coalesce(CAST({t} AS char(3)), CAST({t} AS char(2))), '|')"),
+            (1, "CAST(daterange({d}, NULL) * daterange(NULL, {d}) AS text)"),
         ],
         Kind::Json => &[
             (2, "jsonb_build_object('n', {i}, 'a', {t})"),

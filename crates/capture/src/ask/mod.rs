@@ -37,7 +37,7 @@ use dataflow::Batches;
 use exact::{Code, Error, Result, ZoneRules};
 use futures::FutureExt;
 use itertools::Itertools;
-use language::{Answer, Binder, Declaration, Explain, Name, Recipient, Select, Table, WhatIf};
+use language::{Answer, Binder, Declaration, Explain, Name, Select, Table, WhatIf};
 use statement::{Call, ResultShape, Rows, Scope};
 
 pub(crate) use self::attempts::{admit, check_for_rerun, tell_of_misses};
@@ -61,10 +61,9 @@ pub async fn select(
     scope: &Scope,
     what_if: &WhatIf,
     select: &Select,
-    recipient: Recipient,
     explain: Option<Explain>,
 ) -> Result<Rows> {
-    match answer(call, scope, what_if, select, recipient, explain).await {
+    match answer(call, scope, what_if, select, explain).await {
         Err(error) => Err(first_fault(call, scope, &select.relations(), what_if, error).boxed().await),
         rows => rows,
     }
@@ -75,11 +74,10 @@ async fn answer(
     scope: &Scope,
     what_if: &WhatIf,
     select: &Select,
-    recipient: Recipient,
     explain: Option<Explain>,
 ) -> Result<Rows> {
     let began = Instant::now();
-    let (names, bind) = (select.relations(), || call.binder(scope).for_recipient(recipient).query(select));
+    let (names, bind) = (select.relations(), || call.binder(scope).query(select));
     let (query, zones) = ZoneRules::consulted_by(bind);
     let query = query?;
     check_parameters(scope, &names, what_if)?;

@@ -21,7 +21,7 @@ use dataflow::Batches;
 use exact::{Code, Error, Result, Type, Value};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use language::{Attribution, Axis, Binder, Coordinate, Exploration, Field, Reading, Recipient, Select, Ticks, WhatIf};
+use language::{Attribution, Axis, Binder, Coordinate, Exploration, Field, Reading, Select, Ticks, WhatIf};
 use parking_lot::Mutex;
 use statement::{Answered, Call, Notices, Place, Rows, Scope, Steady};
 
@@ -204,10 +204,7 @@ impl Subject {
             let Answered { table, rows, .. } = self.scope.ask(&call, place).await?;
             Arc::make_mut(&mut scope).views.insert(name, (table, rows));
         }
-        Rows::when_there_is_room(&call.dataflow, || {
-            ask::select(&call, &scope, what_if, select, Recipient::Statement, None)
-        })
-        .await
+        Rows::when_there_is_room(&call.dataflow, || ask::select(&call, &scope, what_if, select, None)).await
     }
 
     /// For these queries of the baseline, which give the points or the target. They read the captures' tables as those were captured.

@@ -2,7 +2,7 @@
 
 use crate::calendar::Unit;
 use crate::scalar::like::Pattern;
-use crate::scalar::to_char;
+use crate::scalar::{number_to_char, to_char};
 use crate::signature::{read_pattern, whole_digits};
 use crate::{Expr, Function, Type, Value};
 
@@ -34,8 +34,11 @@ pub fn unit_to_extract(_: &Function, args: &[Expr], _: Type) -> bool {
     args[0].literal_text().is_none_or(|unit| Unit::to_extract(unit, args[1].ty()).is_err())
 }
 
-pub fn date_pattern(_: &Function, args: &[Expr], _: Type) -> bool {
-    args[1].literal_text().is_none_or(|pattern| to_char::format(0, pattern).is_err())
+pub fn to_char_pattern(_: &Function, args: &[Expr], _: Type) -> bool {
+    args[1].literal_text().is_none_or(|pattern| match args[0].ty().is_number() {
+        true => number_to_char::Pattern::new(pattern).is_err(),
+        false => to_char::format(0, pattern).is_err(),
+    })
 }
 
 pub fn like_pattern(_: &Function, args: &[Expr], _: Type) -> bool {
@@ -80,6 +83,9 @@ pub fn cast(_: &Function, args: &[Expr], to: Type) -> bool {
 fn cast_between(from: Type, to: Type) -> bool {
     match (from, to) {
         (Type::Array(from), Type::Array(to)) => cast_between(from.ty(), to.ty()),
+        (Type::Character(from), Type::Character(to)) if from > 0 && from <= to => false,
+        (_, Type::Character(chars)) => chars > 0,
+        (Type::Character(_) | Type::Range(_), _) => to != Type::Text,
         (Type::Jsonb, _) => !matches!(to, Type::Text | Type::Json),
         (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => false,
         (Type::Text, _) => to != Type::Text,

@@ -154,7 +154,7 @@ pub enum Function {
     /// `value, place…`: a text that sorts as the value does, and equal values by their [places](Function::Place) and then by their
     /// spelling, with which it ends after a `|`.
     Spelled,
-    /// A text that meets a `character`. One that ends in a space is refused, since it is not known whether that counts.
+    /// A text or a `varchar` that meets a `character`. One that ends in a space is refused, since it is not known whether that counts.
     Unpadded,
     /// The places that a numeric shows.
     Scale,
@@ -180,7 +180,7 @@ pub enum Function {
     HasAnyKey,
     /// `?&`.
     HasAllKeys,
-    /// `@>`, of two `jsonb`s or two arrays.
+    /// `@>`, of two `jsonb`s, arrays or ranges, or of a range and a value.
     Contains,
     /// `<@`.
     ContainedBy,
@@ -257,17 +257,52 @@ pub enum Function {
     RegexGroups,
     /// `regexp_split_to_array`.
     RegexSplit,
+    /// A `character` as a text, with its trailing spaces.
+    Padded,
+    /// `field, source, zone`.
+    DateTruncInZone,
+    MakeTimestamp,
+    /// `lower, upper`, and perhaps their brackets. So are the next five.
+    Int4Range,
+    Int8Range,
+    NumRange,
+    DateRange,
+    TsRange,
+    TsTzRange,
+    RangeLower,
+    RangeUpper,
+    IsEmpty,
+    LowerIncluded,
+    UpperIncluded,
+    LowerAbsent,
+    UpperAbsent,
+    /// `<<`.
+    Before,
+    /// `>>`.
+    After,
+    /// `&<`.
+    EndsNoLater,
+    /// `&>`.
+    StartsNoSooner,
+    /// `-|-`.
+    Adjacent,
+    RangeUnion,
+    RangeIntersection,
+    RangeDifference,
+    RangeMerge,
+    TrimScale,
 }
 
 /// PostgreSQL's functions whose results differ from run to run, so that no rerun could confirm an answer.
 const VOLATILE: &[&str] = &["random", "clock_timestamp", "statement_timestamp", "gen_random_uuid"];
 
 /// Common functions of PostgreSQL's that we lack, so that nobody is told that they do not exist.
-const LACKING: &str = "acos asin atan atan2 cbrt cos current_time degrees format gcd isfinite justify_days \
-    justify_hours justify_interval lcm localtime make_timestamp num_nonnulls num_nulls overlay pi radians regexp_count \
-    regexp_instr regexp_matches sin tan to_number trim_scale json_populate_record json_populate_recordset \
+const LACKING: &str = "acos asin atan atan2 cbrt cos current_time degrees gcd isfinite justify_days \
+    justify_hours justify_interval lcm localtime overlay pi radians regexp_count \
+    regexp_instr regexp_matches sin tan to_number json_populate_record json_populate_recordset \
     jsonb_path_exists jsonb_path_match jsonb_path_query jsonb_path_query_array jsonb_path_query_first \
-    jsonb_populate_record jsonb_populate_recordset jsonb_set_lax";
+    jsonb_populate_record jsonb_populate_recordset jsonb_set_lax \
+    datemultirange int4multirange int8multirange multirange nummultirange tsmultirange tstzmultirange";
 
 impl Function {
     /// The function with this name, in lower case, or the reason that we have none.
@@ -322,6 +357,15 @@ impl Function {
     pub(crate) fn takes_regex(&self) -> bool {
         use Function::*;
         matches!(self, RegexLike | RegexMatch | RegexGroup | RegexReplace | RegexGroups | RegexSplit)
+    }
+
+    /// The place of the argument that names a time zone, if it has one.
+    pub(crate) fn place_of_zone(&self) -> Option<usize> {
+        match self {
+            Function::TimeZone => Some(0),
+            Function::DateTruncInZone => Some(2),
+            _ => None,
+        }
     }
 
     /// Whether it sums a series for each value, and so costs as much as thousands of additions.

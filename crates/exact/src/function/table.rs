@@ -5,9 +5,9 @@
 
 use super::Function::{self, *};
 use super::failure;
-use crate::Type::{self, Bool, Date, Int4, Int8, Json, Jsonb, Text};
+use crate::Type::{self, Bool, Date, Float8, Int4, Int8, Json, Jsonb, Numeric, Range, Text, Timestamp, Timestamptz};
 use crate::types::{INTEGERS, TEXTS};
-use crate::{Expr, draw};
+use crate::{Expr, MemberType, draw};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Row {
@@ -128,6 +128,7 @@ table! {
     Floor:          Called(&["floor"]),             Overloads,                                Strict,       No;
     Sign:           Called(&["sign"]),              Overloads,                                Strict,       No;
     Scale:          Called(&["scale"]),             Overloads,                                Strict,       No;
+    TrimScale:      Called(&["trim_scale"]),        Just(&[Numeric], 1, Numeric),             Strict,       No;
     Quotient:       Called(&["div"]),               Overloads,                                Strict,       If(failure::division);
     Power:          Called(&["power", "pow"]),      Overloads,                                Strict,       May;
     SquareRoot:     Called(&["sqrt"]),              Overloads,                                Strict,       May;
@@ -147,7 +148,9 @@ table! {
     ToDate:         Called(&["to_date"]),           Just(&[Text, Text], 2, Date),             Strict,       May;
     ToTimestamp:    Called(&["to_timestamp"]),      Overloads,                                Strict,       May;
     MakeDate:       Called(&["make_date"]),         Just(&[Int4, Int4, Int4], 3, Date),       Strict,       May;
-    ToChar:         Called(&["to_char"]),           Overloads,                                StrictOrMore, If(failure::date_pattern);
+    MakeTimestamp:  Called(&["make_timestamp"]),    Just(&[Int4, Int4, Int4, Int4, Int4, Float8], 6, Timestamp), Strict, May;
+    DateTruncInZone: Shown("date_trunc"),           Just(&[Text, Timestamptz, Text], 3, Timestamptz), Strict, May;
+    ToChar:         Called(&["to_char"]),           Overloads,                                StrictOrMore, If(failure::to_char_pattern);
 
     Append:         Infix("||"),                    Overloads,                                Strict,       No;
     Concat:         Called(&["concat"]),            Overloads,                                Never,        No;
@@ -242,6 +245,29 @@ table! {
     RegexGroups:    Called(&["regexp_match"]),      Just(&[Text, Text, Text], 2, TEXTS),      StrictOrMore, If(failure::regex);
     RegexSplit:     Called(&["regexp_split_to_array"]), Just(&[Text, Text, Text], 2, TEXTS),  Strict,       If(failure::regex);
 
+    Int4Range:      Called(&["int4range"]),         Just(&[Int4, Int4, Text], 2, Range(MemberType::Int4)), Never, May;
+    Int8Range:      Called(&["int8range"]),         Just(&[Int8, Int8, Text], 2, Range(MemberType::Int8)), Never, May;
+    NumRange:       Called(&["numrange"]),          Just(&[Numeric, Numeric, Text], 2, Range(MemberType::Numeric)), Never, May;
+    DateRange:      Called(&["daterange"]),         Just(&[Date, Date, Text], 2, Range(MemberType::Date)), Never, May;
+    TsRange:        Called(&["tsrange"]),           Just(&[Timestamp, Timestamp, Text], 2, Range(MemberType::Timestamp)), Never, May;
+    TsTzRange:      Called(&["tstzrange"]),         Just(&[Timestamptz, Timestamptz, Text], 2, Range(MemberType::Timestamptz)), Never, May;
+    RangeLower:     Shown("lower"),                 Overloads,                                StrictOrMore, No;
+    RangeUpper:     Shown("upper"),                 Overloads,                                StrictOrMore, No;
+    IsEmpty:        Called(&["isempty"]),           Overloads,                                Strict,       No;
+    LowerIncluded:  Called(&["lower_inc"]),         Overloads,                                Strict,       No;
+    UpperIncluded:  Called(&["upper_inc"]),         Overloads,                                Strict,       No;
+    LowerAbsent:    Called(&["lower_inf"]),         Overloads,                                Strict,       No;
+    UpperAbsent:    Called(&["upper_inf"]),         Overloads,                                Strict,       No;
+    Before:         Infix("<<"),                    Overloads,                                Strict,       No;
+    After:          Infix(">>"),                    Overloads,                                Strict,       No;
+    EndsNoLater:    Infix("&<"),                    Overloads,                                Strict,       No;
+    StartsNoSooner: Infix("&>"),                    Overloads,                                Strict,       No;
+    Adjacent:       Infix("-|-"),                   Overloads,                                Strict,       No;
+    RangeUnion:     Infix("+"),                     Overloads,                                Strict,       May;
+    RangeIntersection: Infix("*"),                  Overloads,                                Strict,       No;
+    RangeDifference: Infix("-"),                    Overloads,                                Strict,       May;
+    RangeMerge:     Called(&["range_merge"]),       Overloads,                                Strict,       No;
+
     Canonical:      Shown("canonical"),             Overloads,                                Strict,       No;
     OnlyRow:        Shown("only_row"),              Overloads,                                OnlyIfAny,    May;
     Root:           Shown("root"),                  Overloads,                                Strict,       No;
@@ -249,6 +275,7 @@ table! {
     Spelled:        Shown("spelled"),               Overloads,                                Strict,       No;
     Place:          Shown("place"),                 Overloads,                                Never,        No;
     Unpadded:       Shown("unpadded"),              Just(&[Text], 1, Text),                   Strict,       May;
+    Padded:         Shown("padded"),                Overloads,                                Strict,       No;
     Fails:          Shown("fails"),                 Overloads,                                Never,        No;
     ---
     In(members) =>  Shown("IN"),                    Overloads,                                members.nulls(), No;

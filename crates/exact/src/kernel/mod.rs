@@ -66,7 +66,7 @@ fn nulls_of(args: &[Vector]) -> Option<NullBuffer> {
 fn strict(function: &Function, args: &[Vector], ty: Type, nulls: Option<NullBuffer>) -> Option<Vector> {
     use Function::*;
     let len = args[0].len;
-    if args[0].ty.is_nested()
+    if (args[0].ty.is_nested() || (args[0].ty.is_coded() && *function == Canonical))
         && let Some(values) = nested::apply(function, args, ty, nulls.as_ref())
     {
         return Some(values);
@@ -85,10 +85,14 @@ fn strict(function: &Function, args: &[Vector], ty: Type, nulls: Option<NullBuff
                 (Texts::of(text)?, Pattern::new(constant_text(pattern)?, escape, *function == ILike).ok()?);
             BooleanBuffer::collect_bool(len, |row| pattern.matches(texts.at(row)))
         }
-        (Cast, [arg]) if ty == Type::Text && arg.ty.is_coded() => {
+        // A `character` of a fixed length is held as its cast to `text`.
+        (Cast, [arg]) if ty == Type::Text && arg.ty.is_character() => {
+            return (!arg.ty.has_synonyms()).then(|| Vector { ty, ..arg.clone() });
+        }
+        (Cast | Padded, [arg]) if ty == Type::Text && arg.ty.is_coded() => {
             return Some(Vector { ty, len, data: Data::Text(text::written(args)?), nulls });
         }
-        _ if args.iter().any(|arg| arg.ty.is_nested()) => return None,
+        _ if args.iter().any(|arg| arg.ty.is_nested() || arg.ty.is_coded()) => return None,
         (WidthBucket, _) => return bucket::width_bucket(args, nulls),
         (Varchar { chars, .. }, [arg @ Vector { data: Data::Text(texts), .. }]) => {
             return texts.lengths().all(|bytes| bytes <= *chars).then(|| arg.clone());

@@ -115,7 +115,7 @@ pub fn json_of(value: &Value, ty: Type, dates: Dates) -> Result<String> {
             json_string(&String::from_utf8_lossy(&text))
         }
         _ => {
-            let text = value.to_text(ty).unwrap_or_default();
+            let text = dates.text_of(value, ty)?.unwrap_or_default();
             let is_bare = ty.is_nested() || ty.is_number() || value.to_float().is_some_and(f64::is_finite);
             if is_bare { text } else { json_string(&text) }
         }

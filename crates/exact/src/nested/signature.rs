@@ -8,7 +8,14 @@ impl Function {
     /// The function that an operator or a name stands for with arguments of these types. A quoted literal has none.
     pub fn overload(self, types: &[Option<Type>]) -> Function {
         use Function::*;
-        let &[left, right] = types else { return self };
+        let is_range = |ty: &Option<Type>| matches!(ty, Some(Type::Range(_)));
+        let (left, right) = match (&self, types) {
+            (Lower, [one]) if is_range(one) => return RangeLower,
+            (Upper, [one]) if is_range(one) => return RangeUpper,
+            (DateTrunc, [_, _, _]) => return DateTruncInZone,
+            (_, &[left, right]) => (left, right),
+            _ => return self,
+        };
         let is_array = |ty: Option<Type>| ty.is_some_and(|ty| ty.member().is_some());
         let is_jsonb = |ty: Option<Type>| ty.is_none_or(|ty| ty == Type::Jsonb);
         match self {
@@ -19,6 +26,9 @@ impl Function {
             Append if is_jsonb(left) && is_jsonb(right) && left.or(right).is_some() => JsonbConcat,
             Subtract if left == Some(Type::Jsonb) => JsonbDelete,
             WidthBucket => ArrayBucket,
+            Add if types.iter().any(is_range) => RangeUnion,
+            Multiply if types.iter().any(is_range) => RangeIntersection,
+            Subtract if types.iter().any(is_range) => RangeDifference,
             other => other,
         }
     }
@@ -95,6 +105,8 @@ pub(crate) fn resolve(function: &Function, types: &[Type]) -> Option<(Vec<Type>,
         (ArrayFill, &[member, INTEGERS]) => (vec![member.array()?.member()?, INTEGERS], member.array()?),
         (Quantified { test, .. }, &[value, array]) => {
             let member = common_member([Role::Member, Role::Array].into_iter(), all()).filter(has_order)?;
+            // A `character` is compared with a text as one.
+            let member = if [value, array.innermost()].contains(&Text) && member.is_string() { Text } else { member };
             let is_fit = test.is_comparison() || (value, array) == (Text, TEXTS);
             is_fit.then(|| (vec![member, Role::Array.with(member)], Bool))?
         }

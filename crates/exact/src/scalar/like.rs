@@ -7,6 +7,12 @@ use memchr::memmem::Finder;
 
 use crate::{Code, Error, Result};
 
+const DANGLING: &str = "LIKE pattern must not end with escape character";
+
+fn invalid(message: &str) -> Error {
+    Error::new(Code::new(b"22025"), message)
+}
+
 pub(crate) struct Pattern {
     pieces: Vec<Piece>,
     ignores_case: bool,
@@ -51,8 +57,22 @@ impl Piece {
 }
 
 impl Pattern {
+    /// It must not end in its escape character.
     pub fn new(pattern: &str, escape: &str, ignores_case: bool) -> Result<Pattern> {
-        let invalid = |message| Error::new(Code::new(b"22025"), message);
+        let (pattern, dangles) = Pattern::read(pattern, escape, ignores_case)?;
+        if dangles { Err(invalid(DANGLING)) } else { Ok(pattern) }
+    }
+
+    /// Whether the text matches. A pattern that ends in its escape character matches nothing, and is an error only for a text that gets so far.
+    pub fn test(text: &str, pattern: &str, escape: &str, ignores_case: bool) -> Result<bool> {
+        match Pattern::read(pattern, escape, ignores_case).map(|(pattern, dangles)| (pattern.matches(text), dangles))? {
+            (true, true) => Err(invalid(DANGLING)),
+            (matches, _) => Ok(matches),
+        }
+    }
+
+    /// Also tells whether it ends in its escape character. It then matches the texts with which PostgreSQL comes to that.
+    fn read(pattern: &str, escape: &str, ignores_case: bool) -> Result<(Pattern, bool)> {
         if escape.chars().count() > 1 {
             return Err(invalid("invalid escape string").with_hint("Escape string must be empty or one character."));
         }
@@ -61,18 +81,28 @@ impl Pattern {
         while let Some(c) = rest.next() {
             governor::checkpoint();
             match c {
-                _ if escape.starts_with(c) => {
-                    piece.push(fold(
-                        rest.next().ok_or_else(|| invalid("LIKE pattern must not end with escape character"))?,
-                    ));
-                }
+                _ if escape.starts_with(c) => match rest.next() {
+                    Some(plain) => piece.push(fold(plain)),
+                    None => return Ok((Pattern::reaching(pieces, piece, ignores_case), true)),
+                },
                 '%' => pieces.push(Piece::new(std::mem::take(&mut piece))),
                 '_' => piece.push(None),
                 _ => piece.push(fold(c)),
             }
         }
         pieces.push(Piece::new(piece));
-        Ok(Pattern { pieces, ignores_case })
+        Ok((Pattern { pieces, ignores_case }, false))
+    }
+
+    /// For the texts that have a character left after these pieces. One that a `_` after a last `%` takes will do.
+    fn reaching(mut pieces: Vec<Piece>, mut last: Vec<Option<char>>, ignores_case: bool) -> Pattern {
+        let after_signs = pieces.iter().skip(1).map(|piece| &piece.characters).chain(pieces.first().map(|_| &last));
+        let wild = after_signs.rev().take_while(|characters| characters.iter().all(Option::is_none));
+        if wild.flatten().next().is_none() {
+            last.push(None);
+        }
+        pieces.extend([last, vec![]].map(Piece::new));
+        Pattern { pieces, ignores_case }
     }
 
     pub fn matches(&self, text: &str) -> bool {

@@ -4,6 +4,7 @@
 pub(crate) mod float;
 pub(crate) mod from_char;
 pub(crate) mod like;
+pub(crate) mod number_to_char;
 pub(crate) mod regex;
 mod temporal;
 pub(crate) mod text;
@@ -14,7 +15,7 @@ use std::cmp::Ordering;
 use num_traits::Signed;
 
 use crate::numeric::{Rounding, division_by_zero};
-use crate::{Code, Column, Dates, Error, Expr, Function, Numeric, Result, Type, Value, nested};
+use crate::{Code, Column, Dates, Error, Expr, Function, Numeric, Result, Type, Value, nested, range};
 
 impl Expr {
     /// Its value for one row. The slow and plain twin of [`Expr::evaluate`].
@@ -138,6 +139,10 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
                 value.clone()
             }
         }
+        (TrimScale, [Value::Numeric(number)]) => Value::Numeric(number.normalized()),
+        (ToChar, [Value::Numeric(number), Value::Text(pattern)]) => {
+            Value::Text(number_to_char::Pattern::new(pattern)?.format(number).into())
+        }
         (Scale, [Value::Numeric(number)]) => Value::Int(number.scale.into()),
         (Draw, [Value::Int(seed), Value::Int(key)]) => Value::from_digits(crate::draw::digits(*seed, *key).into(), ty),
         (Spelled, [value, places @ ..]) => value.spelled(types[0], places),
@@ -160,6 +165,8 @@ pub(crate) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
         (ConcatWith, [Value::Text(separator), rest @ ..]) => {
             Value::Text(text::join(rest, &types[1..], separator)?.into())
         }
+        (Padded, [value]) => value.to_text(types[0]).map_or(Value::Null, |text| Value::Text(text.into())),
+        _ if let Some(outcome) = range::apply(function, args, types, ty) => outcome?,
         _ if let Some(outcome) = nested::apply(function, args, types, ty, Dates::default()) => outcome?,
         _ if ty.is_moment() || types.iter().any(|ty| ty.is_moment() || matches!(ty, Type::Interval | Type::Time)) => {
             temporal::apply(function, args, types, ty)?

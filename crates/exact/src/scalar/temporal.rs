@@ -64,6 +64,15 @@ pub(super) fn apply(function: &Function, args: &[Value], types: &[Type], ty: Typ
             })
         }
         (DatePart, [Text(unit), source]) => date_part(Unit::to_extract(unit, types[1])?, source)?,
+        (DateTruncInZone, [Text(unit), Timestamp(instant), Text(zone)]) => {
+            let zone = Zone::named(zone)?;
+            crate::dates::truncated(unit, *instant, zone.offset_at(*instant), |clock| zone.instant_of(clock))?
+        }
+        (MakeTimestamp, [_, _, _, Int(hour), Int(minute), seconds]) => {
+            let day = apply(&MakeDate, &args[..3], &types[..3], Type::Date)?.digits().unwrap_or_default();
+            let time = time_of_day(*hour, *minute, float(seconds)?)?;
+            Timestamp(calendar::timestamp(calendar::midnight(day as i64) + i128::from(time))?)
+        }
         (TimeZone, [Text(zone), Timestamp(instant)]) if ty == Type::Timestamp => {
             Timestamp(Zone::named(zone)?.clock_at(*instant)?)
         }
@@ -109,6 +118,15 @@ fn date_part(unit: Unit, source: &Value) -> Result<Value> {
         }
         _ => return Value::Numeric(exactly(unit)).cast(Type::Numeric, Type::Float8),
     }))
+}
+
+/// In microseconds. A minute may have a leap second, and a day its 24:00.
+fn time_of_day(hour: i64, minute: i64, seconds: f64) -> Result<i64> {
+    let micros = (seconds * SECOND as f64).round_ties_even();
+    let is_sound = (0..=24).contains(&hour) && (0..60).contains(&minute) && (0.0..=60e6).contains(&micros);
+    is_sound.then(|| (hour * 60 + minute) * 60 * SECOND + micros as i64).filter(|time| *time <= DAY).ok_or_else(|| {
+        Error::new(Code::DATETIME_OVERFLOW, format!("time field value out of range: {hour}:{minute:02}:{seconds:02}"))
+    })
 }
 
 fn after_1970(seconds: f64) -> Result<i64> {

@@ -16,7 +16,7 @@ pub(super) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
     };
     let made: String = match (function, args) {
         (Like | ILike, [Text(text), Text(pattern), escape @ ..]) => {
-            return Ok(Bool(Pattern::new(pattern, &optional(escape, "\\"), *function == ILike)?.matches(text)));
+            return Pattern::test(text, pattern, &optional(escape, "\\"), *function == ILike).map(Bool);
         }
         (StartsWith, [Text(text), Text(prefix)]) => return Ok(Bool(text.starts_with(&**prefix))),
         (Length, [Text(text)]) => return Ok(Int(length(text))),
@@ -66,8 +66,7 @@ pub(super) fn apply(function: &Function, args: &[Value]) -> Result<Value> {
         (Repeat, [Text(text), Int(count)]) => text.repeat(allowed(*count, text.len())?),
         (Chr, [Int(code)]) => character(*code)?.into(),
         (Unpadded, [Text(text)]) if text.ends_with(' ') => {
-            let hint =
-                "Leave out the N of N'…', or give the parameter the type text. To ignore the spaces, call rtrim.";
+            let hint = "Cast it to varchar if its spaces are to be ignored, or to text if they are to count.";
             return Err(Error::unsupported("a text with trailing spaces beside a character").with_hint(hint));
         }
         (Unpadded, [Text(text)]) => text.to_string(),

@@ -49,9 +49,13 @@ impl Vector {
                     None => each(&|row| Value::Numeric(key::read(keys.value(row)))),
                 }
             }
-            Type::Text | Type::Jsonb | Type::Uuid | Type::Json | Type::Array(_) => {
-                Vector { ty, len, data: Data::Text(array.as_string_view().clone()), nulls }
-            }
+            Type::Text
+            | Type::Jsonb
+            | Type::Uuid
+            | Type::Json
+            | Type::Array(_)
+            | Type::Character(_)
+            | Type::Range(_) => Vector { ty, len, data: Data::Text(array.as_string_view().clone()), nulls },
             Type::Time => Vector::narrow(values::<Time64MicrosecondType>(array).clone(), ty, nulls),
             Type::Interval => each(&|row| {
                 let IntervalMonthDayNano { months, days, nanoseconds } = values::<IntervalMonthDayNanoType>(array)[row];
@@ -82,7 +86,13 @@ impl Vector {
             }
             Type::Decimal { .. } | Type::Numeric => Arc::new(self.keys(nulls)),
             Type::Time => Arc::new(Time64MicrosecondArray::new(self.longs(), nulls)),
-            Type::Text | Type::Jsonb | Type::Uuid | Type::Json | Type::Array(_) => Arc::new(match &self.data {
+            Type::Text
+            | Type::Jsonb
+            | Type::Uuid
+            | Type::Json
+            | Type::Array(_)
+            | Type::Character(_)
+            | Type::Range(_) => Arc::new(match &self.data {
                 Data::Text(texts) => text::with_nulls(texts, nulls),
                 Data::Constant(Value::Text(one)) => {
                     text::with_nulls(&text::take(&vec![&**one].into(), &vec![0; len]), nulls)

@@ -43,7 +43,9 @@ impl Vector {
             (DataType::Timestamp(_, Some(zone)), _, Type::Date | Type::Timestamp) => {
                 on_clocks_of(zone, vector)?.cast(ty)
             }
-            (DataType::Timestamp(_, Some(_)), _, Type::Text) => dates.convert_all(&vector.cast(Type::Timestamptz)?, ty),
+            (DataType::Timestamp(_, Some(_)), _, Type::Text | Type::Character(_)) => {
+                dates.convert_all(&vector.cast(Type::Timestamptz)?, ty)
+            }
             (DataType::Timestamp(_, None) | DataType::Date32 | DataType::Date64, ..) => dates.convert_all(&vector, ty),
             (_, Data::Text(texts), _) if ty.innermost().is_moment() => {
                 Builder::in_order(ty, vector.len, dates).read_all(texts, vector.validity())

@@ -69,7 +69,7 @@ impl Zone {
         calendar::timestamp(i128::from(instant) + i128::from(self.offset_at(instant)))
     }
 
-    fn offset_at(&self, instant: i64) -> i64 {
+    pub fn offset_at(&self, instant: i64) -> i64 {
         micros(self.clocks.to_offset(within_database(instant))) as i64
     }
 

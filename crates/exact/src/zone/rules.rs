@@ -77,14 +77,17 @@ impl ZoneRules {
     /// With those that an expression may look up.
     pub fn include(&mut self, expr: &Expr) {
         expr.walk(&mut |part| match part {
-            Expr::Call { function: Function::TimeZone, args, .. } => match args[0].literal_text() {
-                Some(name) => ours().zone(name).into_iter().for_each(|zone| self.add(zone)),
-                None => self.all = Some(ours().fingerprint()),
-            },
+            Expr::Call { function, args, .. } if let Some(place) = function.place_of_zone() => {
+                match args[place].literal_text() {
+                    Some(name) => ours().zone(name).into_iter().for_each(|zone| self.add(zone)),
+                    None => self.all = Some(ours().fingerprint()),
+                }
+            }
             Expr::Call { function, args, ty } => {
                 let (dates, function) = function.with_dates();
                 self.include_zone(dates.zone);
-                if (function, *ty) == (&Function::Cast, Type::Timestamptz) && args[0].ty() == Type::Text {
+                let is_to_instants = (function, ty.innermost()) == (&Function::Cast, Type::Timestamptz);
+                if is_to_instants && args[0].ty().innermost().is_string() {
                     self.all = Some(ours().fingerprint());
                 }
             }

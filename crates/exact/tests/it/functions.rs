@@ -17,7 +17,7 @@ const WORDS: &[&str] = &["UTC", "Europe/Paris", "(", "(b)", "\\", "i", "g", "YYY
 /// Those that PostgreSQL lacks are held to our own results alone.
 pub fn is_our_own(function: &Function) -> bool {
     use Function::*;
-    matches!(function, Draw | Canonical | OnlyRow | Root | Hash | Spelled | Place | Unpadded | Fails)
+    matches!(function, Draw | Canonical | OnlyRow | Root | Hash | Spelled | Place | Unpadded | Padded | Fails)
         || matches!(function, RowToJson | JsonElements | JsonPairs | JsonKeyAt | JsonValueAt | FromJson(_))
         || matches!(function, NotNull(_) | Presumed(_) | Varchar { .. })
 }
@@ -66,7 +66,12 @@ pub fn typed_call(function: &Function, types: &[Type]) -> Option<Expr> {
 pub fn signatures(function: &Function, few: &[Type], many: &[Type]) -> Vec<Vec<Type>> {
     let of_length =
         |length| std::iter::repeat_n(if length > 2 { many } else { few }.to_vec(), length).multi_cartesian_product();
-    (1..=4).flat_map(of_length).filter(|types| typed_call(function, types).is_some()).collect()
+    let longest = [vec![Type::Int4; 5], vec![Type::Float8]].concat();
+    (1..=4)
+        .flat_map(of_length)
+        .chain((*function == Function::MakeTimestamp).then_some(longest))
+        .filter(|types| typed_call(function, types).is_some())
+        .collect()
 }
 
 fn edges(ty: Type) -> &'static [&'static str] {
@@ -87,7 +92,7 @@ fn edges(ty: Type) -> &'static [&'static str] {
 fn value(rng: &mut StdRng, ty: Type) -> Value {
     match rng.random_range(0..10) {
         0 => Value::Null,
-        _ if ty.is_nested() => nested::value(rng, ty),
+        _ if nested::is_among_them(ty) => nested::value(rng, ty),
         1..4 if let Some(edge) = edges(ty).choose(rng) => Value::parse(edge, ty).unwrap(),
         1..6 if ty == Type::Text => {
             Value::Text((*[UNITS, FIELDS, PATTERNS, WORDS].choose(rng).unwrap().choose(rng).unwrap()).into())
@@ -130,9 +135,11 @@ fn check(referee: &mut Referee, rng: &mut StdRng, function: &Function, types: &[
     let mut outcome = format!("we: {ours:?}");
     if claim.is_none() && !is_our_own(function) && !is_refused {
         let theirs = referee.attempt(&query);
+        // A range's brackets give a syntax error when they are computed.
+        let our_code = ours.as_ref().err().map_or("", |error| error.code.as_str());
         claim = match theirs.split_once(": ") {
             Some((ty, _)) if ty != expr.ty().name() => Some("has another type"),
-            None if theirs.starts_with("42") => Some("takes these types"),
+            None if theirs.starts_with("42") && theirs != our_code => Some("takes these types"),
             shown => belied(&expr, function, &values, shown.map(|(_, value)| value == "NULL").ok_or(())),
         };
         outcome = format!("PostgreSQL: {theirs}");

@@ -1,4 +1,4 @@
-//! JSON and arrays: every call that takes or gives one is held to PostgreSQL by its value, and its kernel to its definition.
+//! JSON, arrays, ranges and `character`: every call that takes or gives one is held to PostgreSQL by its value, and its kernel to its definition.
 
 use exact::{Code, Column, Expr, Function, Type, Value, Vector};
 use itertools::Itertools;
@@ -28,9 +28,28 @@ const NUMBERS: [&str; 14] = [
 const ROWS: usize = 20;
 
 pub fn types() -> Vec<Type> {
-    let members = TYPES.iter().copied().chain([Type::Float4, Type::Float8, Type::Json, Type::Jsonb]);
+    let members = TYPES.iter().copied().chain([Type::Float4, Type::Float8, Type::Json, Type::Jsonb, Type::BPCHAR]);
     let arrays = members.filter_map(Type::array).chain([Type::decimal(Some(4), 3).declared_array()]);
-    [Type::Json, Type::Jsonb].into_iter().chain(arrays).unique().collect()
+    let others = [Type::Json, Type::Jsonb, Type::BPCHAR, Type::Character(3), Type::Character(4)];
+    others.into_iter().chain(Type::ranges()).chain(arrays).unique().collect()
+}
+
+pub fn is_among_them(ty: Type) -> bool {
+    ty.is_nested() || ty.is_coded()
+}
+
+/// Its bounds are often equal to one another's, or neighbours.
+fn range(rng: &mut StdRng, ty: Type) -> Value {
+    let bounds: &[&str] = match ty.innermost() {
+        Type::Numeric => &["", "-1.5", "0", "1", "1.0", "1.00", "2.5", ""],
+        of if of.is_integer() => &["", "-11", "-1", "0", "1", "2", "10", ""],
+        Type::Date => &["", "0044-03-15 BC", "2026-02-27", "2026-02-28", "2026-03-01", ""],
+        _ => &["", "1969-12-31 23:59:59.5", "2026-03-01", "2026-03-01 00:00:00.000001", ""],
+    };
+    let lower = rng.random_range(0..bounds.len() - 1);
+    let upper = rng.random_range(lower.max(1)..bounds.len());
+    let (open, close) = (['[', '('].choose(rng).unwrap(), [']', ')'].choose(rng).unwrap());
+    Value::parse(&format!("{open}{},{}{close}", bounds[lower], bounds[upper]), ty).unwrap()
 }
 
 fn json(rng: &mut StdRng, depth: u32) -> String {
@@ -54,6 +73,9 @@ pub fn value(rng: &mut StdRng, ty: Type) -> Value {
         _ if let Some(member) = ty.member() => {
             Value::array((0..rng.random_range(0..4)).map(|_| value(rng, member)), member).unwrap()
         }
+        Type::Range(_) => range(rng, ty),
+        Type::Character(_) => read(rng, &["", " ", "a", "a ", "a           ", "a\t", " a", "é|", "é| ", "1", "a b"]),
+        Type::Text if rng.random_ratio(1, 8) => read(rng, &["a ", "[]", "(]", "[1,2]", "empty"]),
         Type::Text if rng.random_ratio(3, 4) => read(rng, &KEYS),
         Type::Int2 | Type::Int4 | Type::Int8 => Value::Int(rng.random_range(-2..4)),
         Type::Numeric => read(rng, &NUMBERS),
@@ -66,11 +88,20 @@ pub fn value(rng: &mut StdRng, ty: Type) -> Value {
 /// Those that take or give one of these types.
 pub fn signatures(function: &Function) -> Vec<Vec<Type>> {
     let scalars = [Type::Bool, Type::Int2, Type::Int4, Type::Numeric, Type::Float8, Type::Text, Type::Timestamptz];
+    let scalars = [&scalars[..], &[Type::Date, Type::Timestamp]].concat();
     let many =
         [Type::Bool, Type::Int4, Type::Text, Type::Jsonb, Type::Text.declared_array(), Type::Int4.declared_array()];
     let mut all = functions::signatures(function, &[&types()[..], &scalars].concat(), &many);
-    let gives_one = |types: &[Type]| functions::typed_call(function, types).is_some_and(|call| call.ty().is_nested());
-    all.retain(|types| types.iter().any(|ty| ty.is_nested()) || gives_one(types));
+    let gives_one =
+        |types: &[Type]| functions::typed_call(function, types).is_some_and(|call| is_among_them(call.ty()));
+    all.retain(|types| types.iter().copied().any(is_among_them) || gives_one(types));
+    // The binder keeps the spaces for these, and cuts a text before it is cast to a length.
+    all.retain(|types| match function {
+        Function::Like | Function::ILike | Function::OctetLength => !types[0].is_character(),
+        Function::Quantified { test, .. } => test.is_comparison() || !types[0].is_character(),
+        Function::Cast => !matches!(types[1], Type::Character(1..)),
+        _ => true,
+    });
     // The binder refuses these for `json`, whose bytes only plans compare.
     let compares = function.is_comparison()
         || matches!(function, Function::Same | Function::NullIf | Function::Greatest | Function::Least);
@@ -171,8 +202,11 @@ fn canonical_bytes_sort_as_the_values_do() {
 fn texts_and_binary_forms_are_postgresql_s() {
     const JSON: &str = r#"|{|[1,]|01|1.|.5|+1|1e|-|"a|"\x"|"\u00"|"\u0000"|"\ud83d"|"\ud83d\ude00"|"\ude00x"|tru|truex|1 2|{"a" 1}|{a: 1}|'a'|NaN| 1 |1e131071|1e131072|1e-16384|-0|-0.0e-2|{"b": 1, "a": 2, "b": 3}|"\/\b\u007f""#;
     const ARRAYS: &str = r#"{}| { } |{a, b c ,NULL,"NULL",nULL}|{"a\"b",\,,a\ }|{a,}|{,}|{"a"b}|{a"b"}|{a|a|{a}x|{""}|[1:2]={a,b}|[2]={a,b}|[1:3]={a,b}|"#;
+    const RANGES: &str = r#" EMPTY |emptyx|[1,2]| ( 1 , 2 ) |[,]|["1",\2)|["",2)|[ ,2)|[1,2|[1,2,3]|[2,1]|(1,1]|[1]|1,2|[1,2]x|["1,2]|[1,2147483647]|"#;
     let mut referee = Referee::start();
-    for (ty, texts) in [(Type::Json, JSON), (Type::Jsonb, JSON), (Type::Text.declared_array(), ARRAYS)] {
+    let ranges = Type::ranges().filter(|ty| ty.innermost().is_number()).map(|ty| (ty, RANGES));
+    let others = [(Type::Json, JSON), (Type::Jsonb, JSON), (Type::Text.declared_array(), ARRAYS)];
+    for (ty, texts) in others.into_iter().chain(ranges) {
         for text in texts.split('|') {
             referee.compare(&format!("SELECT $${text}$$::{ty}"), Value::parse(text, ty), ty);
         }
@@ -180,9 +214,14 @@ fn texts_and_binary_forms_are_postgresql_s() {
     let rng = &mut StdRng::seed_from_u64(0);
     for ty in types().repeat(8) {
         let (value, mut ours) = (value(rng, ty), Vec::new());
-        let send = if ty.member().is_some() { "array" } else { ty.name() };
+        let send = match ty {
+            Type::Array(_) => "array_".to_owned(),
+            Type::Range(_) => "range_".to_owned(),
+            Type::Character(_) => "bpchar".to_owned(),
+            _ => format!("{ty}_"),
+        };
         let hex = value.write_binary(ty, &mut ours).then(|| ours.iter().map(|byte| format!("{byte:02x}")).join(""));
-        let query = format!("SELECT encode({send}_send({}), 'hex')", value.to_sql(ty));
+        let query = format!("SELECT encode({send}send({}), 'hex')", value.to_sql(ty));
         referee.compare(&query, Ok(hex.map_or(Value::Null, |hex| Value::Text(hex.into()))), Type::Text);
         assert!(value.is_null() || Value::from_binary(&ours, ty) == Ok(value));
     }

@@ -19,8 +19,8 @@ pub(crate) fn value_of(array: &dyn Array, ty: Type) -> Option<Value> {
 /// Bounds from what a writer noted. Writers pass over a float's NaN, which SQL counts as the greatest, and differ on the
 /// order of UUIDs.
 pub(crate) fn noted_bounds(ends: [Option<Value>; 2], nulls: Option<u64>, ty: Type) -> Bounds {
-    // What is noted of a list or a struct is of its parts.
-    if ty.is_nested() {
+    // What is noted of a list or a struct is of its parts, and the texts of any coded type sort otherwise than its values.
+    if ty.is_nested() || ty.is_coded() {
         return Bounds::ANY;
     }
     let is_long = |value: &Value| matches!(value, Value::Text(text) if text.len() > BOUND_BYTES_MAX);

@@ -10,10 +10,11 @@ use super::nested::{array_of, check_comparable};
 use super::scope::{Clause, GROUPING_ARGUMENT};
 use crate::build::aggregate::AggregateFunction;
 use crate::build::expr::is_null;
+use crate::build::regression::{self, is_of_pairs};
 use crate::build::window::OrderItem;
 
 /// PostgreSQL's aggregates that we lack.
-const OTHERS: &str = "bit_and bit_or bit_xor corr covar_pop covar_samp regr_intercept regr_slope";
+const OTHERS: &str = "bit_and bit_or bit_xor range_agg range_intersect_agg";
 
 /// The most arguments of `grouping`, whose result has a bit for each.
 const MAX_GROUPING_ARGUMENTS: usize = 31;
@@ -30,6 +31,13 @@ pub(super) fn ordered_set_named(name: &str, call: &ast::Function) -> Option<Orde
         _ if gathers(name) => OrderedSet::StringAgg { distinct: is_distinct(call) },
         _ => return None,
     })
+}
+
+pub(crate) fn is_aggregate(name: &str) -> bool {
+    AggregateFunction::named(name).is_some()
+        || is_of_pairs(name)
+        || gathers(name)
+        || matches!(name, "percentile_disc" | "percentile_cont" | "mode")
 }
 
 pub(super) fn is_distinct(call: &ast::Function) -> bool {
@@ -64,6 +72,10 @@ impl Binder<'_> {
                 column
             });
             value.map(Some)
+        } else if is_of_pairs(name) {
+            let pair = self.inside_aggregate(|binder| binder.pair(name, call))?;
+            let aggregates = &mut self.scopes.current().aggregates;
+            regression::over_folds(name, pair, &mut |fold| aggregates.fold(&mut self.builder, fold)).map(Some)
         } else if let Some(function) = ordered_set_named(name, call) {
             let (order, bound) = match function {
                 OrderedSet::StringAgg { .. } => self.inside_aggregate(|binder| binder.gathering(name, call))?,
@@ -105,7 +117,7 @@ impl Binder<'_> {
             Ok(Some(self.scopes.current().aggregates.grouping(&mut self.builder, keys).into()))
         } else if OTHERS.split(' ').any(|other| other == name) {
             Err(Error::unsupported(format_args!("aggregate {name}")).with_hint(
-                "The aggregates are count, sum, avg, min, max, variance, stddev, bool_and, bool_or, percentile_disc, \
+                "The aggregates are count, sum, avg, min, max, variance, stddev, corr, covar_…, regr_…, bool_and, bool_or, percentile_disc, \
                  percentile_cont, mode, string_agg, array_agg, json_agg, jsonb_agg, json_object_agg and jsonb_object_agg.",
             ))
         } else {
@@ -194,6 +206,26 @@ impl Binder<'_> {
         let value = self.unless_failing(value);
         let value = if call.filter.is_some() { self.typing.simplified(value)? } else { value };
         Ok(only_where(self.aggregate_filter(call)?.as_ref(), value))
+    }
+
+    /// The same for an aggregate of two numbers.
+    pub(super) fn pair(&mut self, name: &str, call: &ast::Function) -> Result<[Expr; 2]> {
+        if is_distinct(call) {
+            return Err(Error::unsupported(format_args!("DISTINCT in {name}")));
+        }
+        let mut values = vec![];
+        for written in arguments(name, call)? {
+            let operand = self.operand(written)?;
+            let value = self.typing.typed(operand, Type::Float8)?;
+            values.push(self.ordered_argument(call, value)?);
+        }
+        let filter = self.aggregate_filter(call)?;
+        match &values[..] {
+            [y, x] if values.iter().all(|it| it.ty().is_number() || it.ty().is_float()) => {
+                Ok([y, x].map(|value| only_where(filter.as_ref(), value.clone())))
+            }
+            _ => Err(no_such_function(name, &Vec::from_iter(values.iter().map(|it| it.ty().name())).join(", "))),
+        }
     }
 
     /// A call. If it is an aggregate with a constant that fails, then it is the call's value that fails to be folded. So it

@@ -8,7 +8,8 @@ use sqlparser::ast::{
 };
 
 use super::Binder;
-use super::aggregate::no_such_function;
+use super::aggregate::{is_aggregate, no_such_function};
+use super::nested::json_rule;
 use super::series::GENERATE_SERIES;
 use super::sets::returns_parts;
 use super::typing::Operand;
@@ -55,6 +56,10 @@ impl Binder<'_> {
             return self.substr(operands);
         } else if name == "make_interval" {
             return self.make_interval(call);
+        } else if name == "make_timestamptz" {
+            return self.make_timestamptz(&plain_arguments(name, call)?);
+        } else if super::variadic::NAMES.contains(&name) {
+            return self.variadic(name, &plain_arguments(name, call)?);
         } else if let Some(ty) = type_of_present(call) {
             return self.present(ty);
         } else if matches!(name, "current_timestamp" | "localtimestamp") {
@@ -123,7 +128,7 @@ impl Binder<'_> {
         let types = std::iter::once(Type::Text).chain(std::iter::repeat(Type::Int4));
         let typed = operands.into_iter().zip(types).map(|(operand, ty)| self.typing.typed(operand, ty));
         let arguments = typed.collect::<Result<Vec<_>>>()?;
-        if arguments.iter().skip(1).any(|position| position.ty() == Type::Text) {
+        if arguments.iter().skip(1).any(|position| position.ty().is_string()) {
             let types = arguments.iter().map(|argument| argument.ty().name()).join(", ");
             return Err(no_such_function("substr", &types).with_hint("For a pattern, call substring."));
         }
@@ -168,6 +173,15 @@ impl Binder<'_> {
         Ok(sum)
     }
 
+    /// The instant of what `make_timestamp` gives, in the session's zone or in one that comes last.
+    fn make_timestamptz(&mut self, arguments: &[&ast::Expr]) -> Result<Expr> {
+        let (fields, zone) = arguments.split_at(if arguments.len() == 7 { 6 } else { arguments.len() });
+        let clock = self.call(Function::MakeTimestamp, fields.iter().copied())?;
+        let [zone] = zone else { return self.typing.dates.cast(clock, Type::Timestamptz) };
+        let operands = vec![self.operand(zone)?, clock.into()];
+        self.typing.apply(Function::TimeZone, operands)
+    }
+
     /// `moment AT TIME ZONE zone`. For UTC that is just a cast, which is quicker and keeps bounds.
     fn at_time_zone(&mut self, moment: &ast::Expr, zone: &ast::Expr) -> Result<Expr> {
         match self.call(Function::TimeZone, [zone, moment])? {
@@ -183,6 +197,20 @@ impl Binder<'_> {
         let now = self.typing.now.ok_or_else(|| Error::unsupported("the current time in this place"))?;
         Ok(self.held(self.typing.dates.cast(Expr::Literal(Value::Timestamp(now), Type::Timestamptz), ty)?))
     }
+}
+
+/// Whether [`Binder::function`] has a rule of its own for the calls of this name.
+pub(crate) fn has_own_rule(name: &str) -> bool {
+    const OTHERS: &str = "array cube current_date current_timestamp localtimestamp make_interval make_timestamptz now rollup row \
+        substr transaction_timestamp grouping";
+    is_aggregate(name)
+        || window_function_named(name).is_some()
+        || name == GENERATE_SERIES
+        || returns_parts(name)
+        || super::variadic::NAMES.contains(&name)
+        || json_rule(name).is_some()
+        || type_of_cast_named(name).is_some()
+        || OTHERS.split(' ').any(|other| other == name)
 }
 
 /// The type of a call that gives the current time, if it is one.

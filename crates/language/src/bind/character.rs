@@ -1,39 +1,26 @@
-//! Values of type `character`, which we lack, and which yet come as `N'…'` and as a client's parameters.
+//! Where a `character` meets other strings.
 //!
-//! They are text here, and end in no space, [with few exceptions](super::padding).
-//! What is left to do is to ignore the trailing spaces of the other side of
-//! a comparison, as PostgreSQL does unless that side is a `text`:
+//! `text` and `varchar` are one type here. PostgreSQL tells them apart in a comparison with a `character`, whose own trailing spaces never count:
 //!
-//! | `N'ab' = …` | PostgreSQL | Here |
+//! | `code = …` | PostgreSQL | Here |
 //! |---|---|---|
 //! | `'ab '`, or a `varchar` | ignores the space | it is trimmed |
-//! | a `text`, such as `lower(code)` | counts it | it is left as it is |
+//! | a `text`, such as `lower(name)` | counts it | it is left as it is |
 //! | a column that is not known to be either, as in an old table | does one or the other | a row on which that matters is refused |
-//!
-//! A `character` that a choice or a set operator hands on is not followed exactly, so trailing spaces that meet
-//! it are refused too, unless the value is only shown to the client. A statement that has no `character` is bound as if
-//! this module were not there.
 
-use algebra::Plan;
-use exact::{Column, Expr, Function, Result, Type};
+use exact::{Column, Error, Expr, Function, Result, Type};
 use sqlparser::ast;
 
 use super::call::argument_list;
 use super::naming::{query_position, unparenthesized};
-use super::order::Consumer;
 use super::types::is_varchar;
 use super::typing::Operand;
 use super::{Argument, Binder};
-use crate::{Name, Recipient, TableColumn};
+use crate::{Name, TableColumn};
 
 /// What can be told of PostgreSQL's type for something that is text here.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum TextType {
-    Character,
-    /// A `character` that a choice or a set operator has made of several values.
-    ChosenCharacter,
-    /// A `character`, unless what it has met has made a `text` of it.
-    MaybeCharacter,
     /// It takes the type of what it meets.
     Untyped,
     Varchar,
@@ -42,10 +29,6 @@ pub(super) enum TextType {
 }
 
 impl TextType {
-    pub fn may_be_character(self) -> bool {
-        matches!(self, TextType::Character | TextType::ChosenCharacter | TextType::MaybeCharacter)
-    }
-
     /// What it is where it meets nothing to take a type from: as a query's column, or as the subject of a `CASE`.
     pub fn settled(self) -> TextType {
         if self == TextType::Untyped { TextType::Text } else { self }
@@ -62,11 +45,7 @@ impl TextType {
 
     /// That of a choice among values: that of the first which has a type, since each of them can be cast to each other.
     pub fn common(choices: &[TextType]) -> TextType {
-        match choices.iter().find(|choice| **choice != TextType::Untyped) {
-            Some(TextType::Character) => TextType::ChosenCharacter,
-            Some(first) => *first,
-            None => TextType::Text,
-        }
+        choices.iter().copied().find(|choice| *choice != TextType::Untyped).unwrap_or(TextType::Text)
     }
 }
 
@@ -84,13 +63,8 @@ impl Binder<'_> {
         }
     }
 
-    /// That of a side of a comparison, once both are bound. It is not worked out unless there is a `character`.
-    pub(super) fn text_type(&self, expr: &ast::Expr) -> TextType {
-        if self.typing.has_characters { self.text_type_as_written(expr) } else { TextType::TextOrVarchar }
-    }
-
     /// That of an expression which has just been bound.
-    pub(super) fn text_type_as_written(&self, expr: &ast::Expr) -> TextType {
+    pub(super) fn text_type(&self, expr: &ast::Expr) -> TextType {
         governor::checkpoint();
         let of_name = |path: &[ast::Ident]| match self.scopes.look_up(path) {
             Ok(value) if path.len() == 1 => self.declarations.text_type_of_bare(value),
@@ -99,16 +73,15 @@ impl Binder<'_> {
         };
         match unparenthesized(expr) {
             ast::Expr::Value(literal) => match &literal.value {
-                ast::Value::NationalStringLiteral(_) => TextType::Character,
                 ast::Value::Placeholder(name) => match self.typing.argument(name) {
-                    Some(Argument::Character(_)) => TextType::Character,
+                    Some(Argument::Varchar(_)) => TextType::Varchar,
                     _ => TextType::TextOrVarchar,
                 },
                 _ => TextType::Untyped,
             },
             ast::Expr::Identifier(name) => of_name(std::slice::from_ref(name)),
             ast::Expr::CompoundIdentifier(path) => of_name(path),
-            ast::Expr::Collate { expr, .. } => self.text_type_as_written(expr),
+            ast::Expr::Collate { expr, .. } => self.text_type(expr),
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
                 if is_varchar(data_type) {
                     TextType::Varchar
@@ -120,19 +93,31 @@ impl Binder<'_> {
                 Some(output) => self.declarations.text_type(&output.column.into()),
                 None => TextType::TextOrVarchar,
             },
-            other => {
-                let types: Vec<_> =
-                    choices(other).into_iter().map(|choice| self.text_type_as_written(choice)).collect();
-                // These have no form for a `varchar`.
-                match matches!(other, ast::Expr::Function(call) if ["nullif", "min", "max"].iter().any(|name| is_called(call, name)))
-                {
-                    true if types.iter().any(|ty| ty.may_be_character()) && !types.contains(&TextType::Text) => {
-                        TextType::MaybeCharacter
-                    }
-                    true => TextType::Text,
-                    false => TextType::common(&types),
+            // These have no form for a `varchar`.
+            ast::Expr::Function(call) if ["nullif", "min", "max"].iter().any(|name| is_called(call, name)) => {
+                TextType::Text
+            }
+            other => TextType::common(&Vec::from_iter(choices(other).into_iter().map(|it| self.text_type(it)))),
+        }
+    }
+
+    /// That of the members of what stands after `ANY`.
+    pub(super) fn text_type_of_members(&self, array: &ast::Expr) -> TextType {
+        match unparenthesized(array) {
+            ast::Expr::Array(array) => {
+                TextType::common(&Vec::from_iter(array.elem.iter().map(|it| self.text_type(it))))
+            }
+            ast::Expr::Cast {
+                data_type: ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(member, _)),
+                ..
+            } => {
+                if is_varchar(member) {
+                    TextType::Varchar
+                } else {
+                    TextType::Text
                 }
             }
+            _ => TextType::TextOrVarchar,
         }
     }
 
@@ -143,139 +128,69 @@ impl Binder<'_> {
         } else {
             std::slice::from_ref(written)
         };
-        row.into_iter().zip(members.iter().map(|member| self.text_type(member))).collect()
+        row.into_iter().zip(members).map(|(member, written)| self.with_text_type(member, written)).collect()
     }
 
-    /// The value of an expression. If it is a `character` that is chosen among other values, those may end in no space.
-    pub(super) fn unpadded_if_character(&self, expr: &ast::Expr, value: Expr) -> Result<Expr> {
-        let may_be_padded = |choice: &&ast::Expr| match unparenthesized(choice) {
-            ast::Expr::Value(ast::ValueWithSpan { value, .. }) if !matches!(value, ast::Value::Placeholder(_)) => {
-                value.clone().into_string().is_some_and(|text| text.ends_with(' '))
+    /// The same for one value.
+    pub(super) fn with_text_type(&self, operand: Operand, written: &ast::Expr) -> (Operand, TextType) {
+        let ty = if operand.ty() == Some(Type::Text) { self.text_type(written) } else { TextType::Untyped };
+        (operand, ty)
+    }
+
+    /// A `varchar` as a `character`, where it is both compared with one and shown.
+    pub(super) fn as_character(&self, operand: Operand, written: &ast::Expr) -> Result<Operand> {
+        match self.with_text_type(operand, written) {
+            (Operand::Typed(value), TextType::Varchar) => value.cast(Type::BPCHAR).map(Operand::Typed),
+            (_, TextType::TextOrVarchar) => {
+                Err(Error::unsupported("nullif of a character and what may be a text or a varchar")
+                    .with_hint("Cast it to one of those."))
             }
-            other => !self.text_type(other).may_be_character(),
-        };
-        if !self.text_type(expr).may_be_character() || !choices(expr).iter().any(may_be_padded) {
-            return Ok(value);
-        }
-        match value {
-            // The second is compared, and never given.
-            Expr::Call { function: Function::NullIf, args, .. } => {
-                Expr::call(Function::NullIf, args.into_iter().map(unpadded).collect::<Result<_>>()?)
-            }
-            value => unpadded(value),
+            (operand, _) => Ok(operand),
         }
     }
 
-    /// The two sides of a comparison, such that to compare them as text gives PostgreSQL's answer or none.
-    pub(super) fn comparable(&mut self, sides: [(Operand, TextType); 2]) -> Result<Vec<Operand>> {
-        let [(left, of_left), (right, of_right)] = sides;
-        Ok(match (of_left.may_be_character(), of_right.may_be_character()) {
-            (true, false) => {
-                let right = self.beside_character((right, of_right), (&left, of_left))?;
-                vec![left, right]
-            }
-            (false, true) => vec![self.beside_character((left, of_left), (&right, of_right))?, right],
-            _ => vec![left, right],
-        })
-    }
-
-    fn beside_character(&mut self, side: (Operand, TextType), character: (&Operand, TextType)) -> Result<Operand> {
-        let ((operand, ty), (character, of_character)) = (side, character);
-        let is_text = |operand: &Operand| operand.ty().is_none_or(|ty| ty == Type::Text);
-        if ty == TextType::Text || !is_text(&operand) || !is_text(character) {
-            return Ok(operand);
-        }
-        let value = self.typing.typed(operand, Type::Text)?;
-        if of_character != TextType::Character {
-            return unpadded(value).map(Operand::Typed);
-        }
-        let trimmed = Expr::call(Function::TrimRight, vec![self.builder.copy_expr(&value)?])?;
-        if ty != TextType::TextOrVarchar {
-            return Ok(trimmed.into());
-        }
-        // The spaces matter only if the constant sorts between the value without them and the value with them.
-        let constant = self.typing.typed(character.clone(), Type::Text)?;
-        let matters = Expr::all([
-            Expr::call(Function::LessOrEqual, vec![trimmed, constant.clone()])?,
-            Expr::call(Function::Less, vec![constant, self.builder.copy_expr(&value)?])?,
-        ]);
-        let refusal = unpadded(self.builder.copy_expr(&value)?)?;
-        Expr::call(Function::Case, vec![matters, refusal, value]).map(Operand::Typed)
-    }
-
-    /// Lifts the refusal of trailing spaces from those of the whole query's columns that it is not sorted by, and that are
-    /// still `character`s. A cast to another type would have cut the spaces.
-    pub(super) fn show_padded(
-        &self,
-        plan: &mut Plan,
-        columns: &[Column],
-        types: &[TextType],
-        sorted_by: &[usize],
-        consumer: Consumer,
-    ) {
-        if self.typing.has_characters && consumer == Consumer::Client && self.recipient == Recipient::Client {
-            let is_shown = |place: &usize| types[*place] == TextType::ChosenCharacter && !sorted_by.contains(place);
-            allow_padding(plan, (0..types.len()).filter(is_shown).map(|place| columns[place]).collect());
-        }
-    }
-
-    /// A side of a set operation whose result is of the `common` type.
-    pub(super) fn side_among(&mut self, operand: Operand, ty: TextType, common: TextType) -> Result<Operand> {
-        let may_be_cut =
-            matches!(ty, TextType::ChosenCharacter | TextType::MaybeCharacter) && common != TextType::ChosenCharacter;
-        if may_be_cut && self.recipient == Recipient::Client {
-            // It is then read, so [`allow_padding`] leaves it its refusal.
-            unpadded(self.typing.typed(operand, Type::Text)?).map(Operand::Typed)
-        } else if common.may_be_character() {
-            self.among_characters(operand, ty)
-        } else {
-            Ok(operand)
-        }
-    }
-
-    /// One of several values that may be compared as `character`s. If it ends in a space, that is refused.
-    pub(super) fn among_characters(&mut self, operand: Operand, ty: TextType) -> Result<Operand> {
-        match operand {
-            _ if ty.may_be_character() => Ok(operand),
-            Operand::Untyped(ref literal) if !literal.text.as_ref().is_some_and(|text| text.ends_with(' ')) => {
-                Ok(operand)
-            }
-            _ => unpadded(self.typing.typed(operand, Type::Text)?).map(Operand::Typed),
+    /// An operand whose trailing spaces count even if it is a `character`, as those of a text that is matched to a pattern do.
+    pub(super) fn padded(&mut self, written: &ast::Expr) -> Result<Operand> {
+        match self.operand(written)? {
+            Operand::Typed(value) if value.ty().is_character() => Ok(Expr::call(Function::Padded, vec![value])?.into()),
+            other => Ok(other),
         }
     }
 }
 
-/// The value, which is refused if it is a text that ends in a space.
-pub(super) fn unpadded(value: Expr) -> Result<Expr> {
-    if value.ty() == Type::Text { Expr::call(Function::Unpadded, vec![value]) } else { Ok(value) }
+/// The two sides of a comparison, such that to compare them as text gives PostgreSQL's answer or none.
+pub(super) fn comparable([left, right]: [(Operand, TextType); 2]) -> Result<Vec<Operand>> {
+    match left.0.ty().is_some_and(Type::is_character) {
+        true => beside(right, &left.0).map(|right| vec![left.0, right]),
+        false => beside(left, &right.0).map(|left| vec![left, right.0]),
+    }
 }
 
-/// Lets these columns end in spaces. Nothing above the plan may read them, and PostgreSQL shows such spaces as they are.
-fn allow_padding(plan: &mut Plan, mut shown: Vec<Column>) {
-    match plan {
-        Plan::Keep { .. } | Plan::Limit { .. } => {}
-        Plan::Sort { keys, .. } => shown.retain(|column| keys.iter().all(|key| key.column != *column)),
-        Plan::Extend { column, value, .. } => {
-            // The other choices have compared their values, which takes the spaces into account.
-            if shown.contains(column)
-                && let Expr::Call { function: Function::Unpadded, args, .. } = value
-                && let Expr::Column(_) | Expr::Call { function: Function::Case | Function::Coalesce, .. } = args[0]
-            {
-                *value = args.remove(0);
-            }
-            let read = value.columns();
-            shown.retain(|column| !read.contains(column));
+/// A value as it is compared with the `other`.
+pub(super) fn beside((operand, ty): (Operand, TextType), other: &Operand) -> Result<Operand> {
+    let (value, character) = match (operand, other) {
+        (Operand::Typed(value), Operand::Typed(other))
+            if value.ty() == Type::Text && ty != TextType::Text && other.ty().is_character() =>
+        {
+            (value, other.clone().cast(Type::Text)?)
         }
-        Plan::Union { inputs, columns } => {
-            for input in inputs {
-                let own = input.columns().into_iter().zip(&*columns).filter(|(_, column)| shown.contains(column));
-                allow_padding(input, own.map(|(own, _)| own).collect());
-            }
-            return;
-        }
-        _ => return,
+        (operand, _) => return Ok(operand),
+    };
+    let trimmed = Expr::call(Function::TrimRight, vec![value.clone()])?;
+    if ty != TextType::TextOrVarchar {
+        return Ok(trimmed.into());
     }
-    allow_padding(plan.inputs_mut().remove(0), shown);
+    let refusal = Expr::call(Function::Unpadded, vec![value.clone()])?;
+    // With the other side's columns in it, it could be no join's key.
+    if !character.columns().is_empty() {
+        return Ok(refusal.into());
+    }
+    // The spaces matter only if the constant sorts between the value without them and the value with them.
+    let matters = Expr::all([
+        Expr::call(Function::LessOrEqual, vec![trimmed, character.clone()])?,
+        Expr::call(Function::Less, vec![character, value.clone()])?,
+    ]);
+    Expr::call(Function::Case, vec![matters, refusal, value]).map(Operand::Typed)
 }
 
 /// What an expression chooses among, in the order in which PostgreSQL looks at their types.

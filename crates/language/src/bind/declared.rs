@@ -68,14 +68,9 @@ impl Declarations {
     /// What can be told of the type of what a name stands for, if that is text.
     pub fn text_type(&self, value: &Expr) -> TextType {
         let of_column = |column: &Column| self.text_types.get(column).copied().unwrap_or(TextType::TextOrVarchar);
-        let is_character = |part: &Expr| match part {
-            Expr::Column(column) => of_column(column).may_be_character(),
-            other => matches!(other, Expr::Call { function: Function::Unpadded, .. }),
-        };
         match value {
             Expr::Column(column) if !self.lifted.contains_key(column) => of_column(column),
             // `USING` has merged it with another.
-            _ if value.contains(&is_character) => TextType::MaybeCharacter,
             Expr::Column(column) if self.lifted[column] == of_column(column) => of_column(column),
             Expr::Call { function: Function::Coalesce, args, .. } => self.text_type_of_bare(&args[0]),
             _ => TextType::TextOrVarchar,
@@ -85,9 +80,7 @@ impl Declarations {
     /// The same for a name without a table.
     pub fn text_type_of_bare(&self, value: &Expr) -> TextType {
         match (value, self.text_type(value)) {
-            (Expr::Column(column), own @ TextType::TextOrVarchar) => {
-                self.lifted.get(column).copied().filter(|merged| !merged.may_be_character()).unwrap_or(own)
-            }
+            (Expr::Column(column), own @ TextType::TextOrVarchar) => self.lifted.get(column).copied().unwrap_or(own),
             (_, own) => own,
         }
     }

@@ -4,11 +4,12 @@ use exact::{Code, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::call::plain_arguments;
+use super::character::comparable;
 use super::misreading::Misreading;
 use super::naming::{operands_of, position, unparenthesized};
 use super::qualify::WrittenCosts;
 use super::scope::Clause;
-use super::types::declared;
+use super::types::{declared, declared_array};
 use super::typing::{Operand, Untyped};
 use super::{Binder, nested};
 use crate::build::expr::{boolean_call, is_null, not};
@@ -69,13 +70,7 @@ impl Binder<'_> {
                     Err(Error::unsupported(format_args!("collation \"{other}\"")).with_hint("Text sorts as in C."))
                 }
             },
-            other => self
-                .compound(other)
-                .and_then(|value| {
-                    let value = self.with_spelling(other, value);
-                    self.unpadded_if_character(other, value)
-                })
-                .map(Operand::Typed),
+            other => self.compound(other).map(|value| self.with_spelling(other, value).into()),
         };
         self.complexity.expression_depth -= 1;
         if let Ok(Operand::Typed(condition)) = &operand
@@ -92,7 +87,14 @@ impl Binder<'_> {
         function: Function,
         args: impl IntoIterator<Item = &'e ast::Expr>,
     ) -> Result<Expr> {
-        let operands = self.operands(&function, args)?;
+        let counts_spaces = matches!(function, Function::Like | Function::ILike | Function::OctetLength);
+        let args = Vec::from_iter(args);
+        let operand = |(place, arg)| if counts_spaces && place == 0 { self.padded(arg) } else { self.operand(arg) };
+        let mut operands = args.iter().copied().enumerate().map(operand).collect::<Result<Vec<_>>>()?;
+        if function == Function::NullIf && operands.iter().any(|it| it.ty().is_some_and(Type::is_character)) {
+            operands =
+                operands.into_iter().zip(args).map(|(it, arg)| self.as_character(it, arg)).collect::<Result<_>>()?;
+        }
         let types: Vec<_> = operands.iter().map(Operand::ty).collect();
         let mut call = self.typing.apply(function, operands)?;
         if let Expr::Call { args, .. } = &mut call {
@@ -118,6 +120,7 @@ impl Binder<'_> {
             Ast::Identifier(name) => self.column(std::slice::from_ref(name)),
             Ast::CompoundIdentifier(path) => self.column(path),
             Ast::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => self.connective(expr, op),
+            Ast::BinaryOp { left, op: BinaryOperator::Overlaps, right } => self.overlaps(left, right),
             Ast::BinaryOp { left, op, right } => self.binary(left, op, right),
             Ast::UnaryOp { op, expr } => self.unary(op, expr),
             Ast::IsNull(value) => Ok(Expr::all(self.typed_row(value)?.into_iter().map(is_null))),
@@ -166,8 +169,7 @@ impl Binder<'_> {
                 array,
                 format: None,
             } => {
-                let to =
-                    || declared(data_type).map(|(ty, chars)| (if *array { ty.declared_array() } else { ty }, chars));
+                let to = || declared(data_type).and_then(|ty| if *array { declared_array(ty) } else { Ok(ty) });
                 if let Ast::Array(members) = unparenthesized(expr)
                     && to()?.0.member().is_some()
                 {
@@ -178,7 +180,9 @@ impl Binder<'_> {
             }
             Ast::TypedString(typed) => {
                 let operand = self.literal(&typed.value)?;
-                self.typing.cast(operand, declared(&typed.data_type)?)
+                // Before a literal, `character` without a length takes any.
+                let is_open = matches!(typed.data_type, ast::DataType::Char(None) | ast::DataType::Character(None));
+                self.typing.cast(operand, if is_open { (Type::BPCHAR, None) } else { declared(&typed.data_type)? })
             }
             Ast::Interval(interval) => self.interval(interval),
             Ast::Function(function) => self
@@ -321,7 +325,7 @@ impl Binder<'_> {
     /// The sides of a comparison whose left one has been bound.
     fn compared_with(&mut self, (left, written): (Operand, &ast::Expr), right: &ast::Expr) -> Result<Vec<Operand>> {
         let operand = self.operand(right)?;
-        self.comparable([(left, self.text_type(written)), (operand, self.text_type(right))])
+        comparable([self.with_text_type(left, written), self.with_text_type(operand, right)])
     }
 
     fn like(
@@ -350,7 +354,7 @@ impl Binder<'_> {
                     let copy = self.builder.copy_expr(subject)?;
                     let (left, right) = (self.as_subject(copy).into(), self.operand(&branch.condition)?);
                     let of_left = self.text_type(written).settled();
-                    let operands = self.comparable([(left, of_left), (right, self.text_type(&branch.condition))])?;
+                    let operands = comparable([(left, of_left), self.with_text_type(right, &branch.condition)])?;
                     self.typing.apply(Function::Equal, operands)?
                 }
                 None => self.predicate(&branch.condition, "CASE/WHEN")?,
@@ -358,7 +362,10 @@ impl Binder<'_> {
             results.push(self.operand(&branch.result)?);
         }
         results.extend(otherwise.map(|otherwise| self.operand(otherwise)).transpose()?);
+        // PostgreSQL looks at the type of `ELSE` first.
+        results.rotate_right(otherwise.iter().count());
         let mut results = self.typing.unify(results, "CASE")?;
+        results.rotate_left(otherwise.iter().count());
         let ty = results[0].ty();
         let otherwise = if otherwise.is_some() { results.pop() } else { Some(Expr::Literal(Value::Null, ty)) };
         let pairs = conditions.into_iter().zip(results).flat_map(|(condition, result)| [condition, result]);

@@ -211,7 +211,7 @@ impl Binder<'_> {
         let limits = self.folded_cases.take().unwrap_or_default().limits;
         let declared =
             query.plan.columns().into_iter().zip(&query.fields).map(|(column, field)| match limits.get(&column) {
-                _ if !column.ty.is_numeric() && column.ty != Type::Text => Ok(None),
+                _ if !column.ty.is_numeric() && !column.ty.is_string() => Ok(None),
                 None => Ok(self.declared(column)),
                 Some(Limit::Known(declared)) => Ok(*declared),
                 Some(Limit::OfOnlyBranch) if ruled_out(&query.plan, Vec::new()).iter().all_equal() => Ok(None),
@@ -259,7 +259,7 @@ impl Binder<'_> {
             ast::Expr::Cast { expr: inner, data_type, .. } if self.declared_type(inner) == self.declared_type(expr) => {
                 let is_numeric = declared(data_type).is_ok_and(|(ty, _)| ty.is_numeric());
                 match self.planned_limit(inner) {
-                    _ if !is_numeric && !is_varchar(data_type) => Limit::NONE,
+                    _ if !is_numeric && !is_varchar(data_type) => Limit::Known(self.declared_type(expr)),
                     Limit::Known(Some(own)) if own.ty.is_numeric() != is_numeric => Limit::NONE,
                     limit => limit,
                 }
@@ -269,7 +269,10 @@ impl Binder<'_> {
             }
             choice if let Some(Choice { ty, left }) = folded.choices.get(&address(choice)) => {
                 // A value that is cast to the type of the others loses its limit.
-                if !ty.is_numeric() && (*ty != Type::Text || self.text_type_as_written(choice) == TextType::Text) {
+                if !ty.is_numeric()
+                    && !ty.is_character()
+                    && (*ty != Type::Text || self.text_type(choice) == TextType::Text)
+                {
                     return Limit::NONE;
                 }
                 let limits: Vec<_> = values_of(choice).into_iter().map(|value| self.planned_limit(value)).collect();
@@ -284,7 +287,7 @@ impl Binder<'_> {
 
 fn refusal(column: &str, ty: Type) -> Error {
     let (limit, hint) = match ty {
-        Type::Text => ("length", "Cast it to varchar(n) or to text."),
+        Type::Text | Type::Character(_) => ("length", "Cast it to varchar(n) or to text."),
         _ => ("scale", "Cast it to numeric(p, s). For a column without a scale, add 0 to it."),
     };
     Error::unsupported(format_args!("a new column \"{column}\" whose {limit} depends on PostgreSQL's plan"))

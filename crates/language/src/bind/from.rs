@@ -6,7 +6,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, TableFactor};
 
 use super::Binder;
-use super::character::{TextType, unpadded};
+use super::character::{TextType, comparable};
 use super::declared::Declarations;
 use super::marks::MarkedJoin;
 use super::naming::{operands_of, source_position};
@@ -17,7 +17,7 @@ use super::relax::{Conjunct, InnerJoin, KeyEqualities, key_equalities, movable};
 use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find};
 use super::series::GENERATE_SERIES;
 use super::sets::returns_parts;
-use super::typing::common_type;
+use super::typing::{Typing, common_type};
 use crate::build::decorrelate::{Decorrelator, depends};
 use crate::limits::{MAX_RELATIONS, too_complex};
 use crate::syntax::answer_name;
@@ -71,7 +71,11 @@ impl Binder<'_> {
                 continue;
             }
             let keys = self.switches.take_keys(&mut conjuncts, &plan, &right, items.as_slice(), &self.subqueries);
-            (plan, _) = self.switches.inner_join(&mut self.builder, InnerJoin { left: plan, right, position, keys })?;
+            (plan, _) = self.switches.inner_join(
+                &mut self.builder,
+                InnerJoin { left: plan, right, position, keys },
+                &mut self.paddings,
+            )?;
         }
         conditions.extend(self.filters(conjuncts, OperatorKind::Where));
         let plan = self.subqueries.filter(&mut self.builder, plan, conditions)?;
@@ -263,7 +267,7 @@ impl Binder<'_> {
                 let names = merged_names(constraint, &scope, &right_scope);
                 let on;
                 (on, from_right) =
-                    merge(&mut scope, right_scope, &names, kept, &mut self.declarations, self.typing.dates)?;
+                    merge(&mut scope, right_scope, &names, kept, &mut self.declarations, &mut self.typing)?;
                 (KeyEqualities::Using(names.into_iter().map(|name| name.text).collect(), on), Vec::new())
             }
         };
@@ -280,7 +284,11 @@ impl Binder<'_> {
             };
             return Ok((self.whole_join(left, kept, right, on)?, scope));
         }
-        let (plan, switch) = self.switches.inner_join(&mut self.builder, InnerJoin { left, right, position, keys })?;
+        let (plan, switch) = self.switches.inner_join(
+            &mut self.builder,
+            InnerJoin { left, right, position, keys },
+            &mut self.paddings,
+        )?;
         // A relaxed join is a left one, which shows its left side.
         for ((place, of_left), switch) in from_right.into_iter().cartesian_product(&switch) {
             let value = &mut scope.columns[place].1;
@@ -369,8 +377,9 @@ fn merge(
     names: &[Name],
     kept: Preserved,
     declarations: &mut Declarations,
-    dates: exact::Dates,
+    typing: &mut Typing,
 ) -> Result<(Vec<Expr>, FromRight)> {
+    let dates = typing.dates;
     let (mut merged, mut on, mut from_right) = (Columns::new(), Vec::new(), FromRight::new());
     for name in names {
         let take = |columns: &mut Columns, side: &str| {
@@ -386,16 +395,8 @@ fn merge(
             let (left, right): (Expr, Expr) = (take(&mut left.columns, "left")?, take(&mut right.columns, "right")?);
             let ty = common_type([left.ty(), right.ty()].into_iter(), "JOIN/USING")?;
             let [of_left, of_right] = [&left, &right].map(|side| declarations.text_type_of_bare(side));
-            let beside = |side: &Expr, own: TextType, other: TextType| match own {
-                TextType::Varchar | TextType::TextOrVarchar if other.may_be_character() => unpadded(side.clone()),
-                _ => Ok(side.clone()),
-            };
-            on.push(
-                dates.call(
-                    Function::Equal,
-                    vec![beside(&left, of_left, of_right)?, beside(&right, of_right, of_left)?],
-                )?,
-            );
+            let sides = comparable([(left.clone().into(), of_left), (right.clone().into(), of_right)])?;
+            on.push(typing.apply(Function::Equal, sides)?);
             // Of 1 and 1.00, PostgreSQL's inner join shows the side that needs no cast, nor a limit lifted.
             let [is_left_plain, is_right_plain] =
                 [&left, &right].map(|side| side.ty().is_numeric() && declarations.of_bare(side).is_none());
@@ -404,9 +405,6 @@ fn merge(
                 let columns = [left.columns(), right.columns()].into_iter().flatten();
                 declarations.lifted.extend(columns.map(|column| (column, of_left)));
             }
-            let is_made_a_character = ty == Type::Text && of_left.may_be_character() && !of_right.may_be_character();
-            // The merged column has the left side's type, also where its value is the right side's.
-            let right = if is_made_a_character { unpadded(right)? } else { right };
             let value = match kept {
                 Preserved::Both => return dates.call(Function::Coalesce, vec![left, right]),
                 Preserved::Right => right,

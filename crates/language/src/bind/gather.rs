@@ -63,8 +63,12 @@ impl Binder<'_> {
     pub(super) fn gathering(&mut self, name: &str, call: &ast::Function) -> Result<(Vec<OrderItem>, WindowCall)> {
         let values = match json_family(name) {
             Some((ty, _)) => self.json_arguments(name, call, ty)?,
-            None => argument_list(name, call)?.0.into_iter().map(|value| self.expr(value)).try_collect()?,
+            None => argument_list(name, call)?.0.into_iter().map(|value| self.expr(value)).collect::<Result<_>>()?,
         };
+        let as_text = |value: Expr| {
+            if value.ty().is_character() && name == "string_agg" { value.cast(Type::Text) } else { Ok(value) }
+        };
+        let values: Vec<_> = values.into_iter().map(as_text).try_collect()?;
         let types = values.iter().map(Expr::ty).collect_vec();
         let fits = match name {
             "string_agg" => types == [Type::Text; 2],

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, ArrayElemTypeDef, BinaryOperator, DataType};
 
 use super::Binder;
-use super::character::TextType;
+use super::character::{TextType, beside, comparable};
 use super::expr::{comparison, not_if};
 use super::naming::unparenthesized;
 use super::nested::{array_of, check_comparable};
@@ -59,7 +59,7 @@ impl Binder<'_> {
             return Err(Error::new(Code::SYNTAX, "unequal number of entries in row expressions"));
         }
         let pairs = left.into_iter().zip(right).map(|sides| {
-            let sides = self.comparable(sides.into())?;
+            let sides = comparable(sides.into())?;
             self.typing.apply(comparison.clone(), sides)
         });
         let pairs = pairs.collect::<Result<Vec<_>>>()?;
@@ -113,24 +113,21 @@ impl Binder<'_> {
         let types = members.iter().zip(&fixed).filter(|(_, fixed)| **fixed).filter_map(|(member, _)| member.ty());
         let common = common_type(value.ty().into_iter().chain(types), "IN");
         let of_value = self.text_type(written);
-        let mut members: Vec<_> = members.into_iter().zip(list.iter().map(|member| self.text_type(member))).collect();
+        let mut members: Vec<_> =
+            members.into_iter().zip(list).map(|(member, written)| self.with_text_type(member, written)).collect();
         let mut matches = Vec::new();
         if fixed.iter().filter(|fixed| **fixed).count() > 1
             && let Ok(ty) = common
         {
             let mut fixed = fixed.into_iter();
             let listed: Vec<_> = members.extract_if(.., |_| fixed.next() == Some(true)).collect();
-            let text_types: Vec<_> = std::iter::once(of_value).chain(listed.iter().map(|(_, ty)| *ty)).collect();
-            let are_characters = TextType::common(&text_types).may_be_character();
             let mut array = Vec::new();
-            for (member, of_member) in listed {
-                let member = if are_characters { self.among_characters(member, of_member)? } else { member };
+            for (member, _) in listed {
                 let member = self.typing.typed(member, ty)?;
                 // Numerics are compared as they are, and keep their own scales.
-                array.push(if ty.is_float() { member.cast(ty)? } else { member }.into());
+                array.push(if ty.is_float() || ty.is_string() { member.cast(ty.undeclared())? } else { member }.into());
             }
             let value = self.copy_operand(&value)?;
-            let value = if are_characters { self.among_characters(value, of_value)? } else { value };
             let value = self.typing.typed(value, ty)?;
             match self.any_member(value.into(), Function::Equal, array)? {
                 Expr::Call { function: Function::Or, args, .. } => matches = args,
@@ -139,7 +136,7 @@ impl Binder<'_> {
         }
         for member in members {
             let copy = self.copy_operand(&value)?;
-            let operands = self.comparable([(copy, of_value), member])?;
+            let operands = comparable([(copy, of_value), member])?;
             matches.push(self.typing.apply(Function::Equal, operands)?);
         }
         Ok(Expr::any(matches))
@@ -185,26 +182,27 @@ impl Binder<'_> {
                     Listed::Members(members) => Some(members),
                     Listed::Null => None,
                     Listed::Computed(array) => {
-                        let value = self.typing.typed(value, array.ty().innermost().undeclared())?;
+                        let member = array.ty().innermost().undeclared();
+                        let value = beside(self.with_text_type(value, written), &Expr::null(member).into())?;
+                        let value = self.typing.typed(value, member)?;
                         let any = Function::Quantified { test: Box::new(comparison), is_for_all: false };
                         return Ok(not_if(all, self.typing.dates.call(any, vec![value, array])?));
                     }
                 };
-                let of_value = self.text_type(written);
-                let has_character = matches!(array, ast::Expr::Array(array)
-                    if array.elem.iter().any(|member| self.text_type(member).may_be_character()));
-                if let Some(members) = members.as_mut().filter(|_| has_character || of_value.may_be_character()) {
-                    if of_value != TextType::Text {
-                        value = self.among_characters(value, of_value)?;
-                    }
-                    let unpadded = members.drain(..).map(|member| self.among_characters(member, TextType::Untyped));
-                    *members = unpadded.collect::<Result<_>>()?;
-                }
                 // The members of `ARRAY[…]` settle their type among themselves, unless a cast gives it.
                 if let (ast::Expr::Array(_), Some(members)) = (array, &mut members) {
                     let ty = common_type(members.iter().filter_map(Operand::ty), "ARRAY")?;
-                    let typed = members.drain(..).map(|member| self.typing.typed(member, ty).map(Operand::Typed));
+                    let typed = members.drain(..).map(|member| match self.typing.typed(member, ty)? {
+                        member if ty.is_string() => member.cast(ty.undeclared()).map(Operand::Typed),
+                        member => Ok(member.into()),
+                    });
                     *members = typed.collect::<Result<_>>()?;
+                }
+                if let Some(members) = members.as_mut().filter(|members| !members.is_empty()) {
+                    let of_members = self.text_type_of_members(array);
+                    let trimmed = members.drain(..).map(|member| beside((member, of_members), &value));
+                    *members = trimmed.collect::<Result<_>>()?;
+                    value = beside(self.with_text_type(value, written), &members[0])?;
                 }
                 match members {
                     Some(members) => {
@@ -287,6 +285,12 @@ impl Binder<'_> {
         let known = std::iter::once(&value).chain(&members).filter_map(Operand::ty);
         // Where the types do not agree, the comparison with the odd one says so.
         let common = common_type(known, "IN").ok();
+        if common.is_some_and(Type::is_character) {
+            let all = std::iter::once(value).chain(members);
+            let as_text = all.map(|it| self.typing.typed(it, Type::BPCHAR)?.cast(Type::Text).map(Operand::Typed));
+            let mut all = as_text.collect::<Result<Vec<_>>>()?;
+            return self.any_member(all.remove(0), comparison, all);
+        }
         let suggested = common.or(value.ty()).unwrap_or(Type::Text);
         let mut value = self.typing.typed(value, suggested)?;
         check_comparable(value.ty())?;

@@ -26,7 +26,7 @@ impl Binder<'_> {
         Ok(bound)
     }
 
-    fn in_any_way<T>(&mut self, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+    pub(super) fn in_any_way<T>(&mut self, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         self.with_stable_values_held_if_needed(|binder| binder.with_recipes_if_they_fit(&bind))
     }
 
@@ -87,7 +87,7 @@ impl Binder<'_> {
     }
 
     /// The rows for which the first clause that holds has a number, and that number.
-    fn chosen(
+    pub(super) fn chosen(
         &mut self,
         mut rows: Plan,
         scope: &Scope,

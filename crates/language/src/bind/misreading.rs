@@ -12,18 +12,16 @@ pub(super) enum Misreading {
     ImpliedKey,
     FactoredKey,
     ComputedEscape,
-    PaddedCharacter,
 }
 
 impl Misreading {
-    const ALL: [Misreading; 7] = [
+    const ALL: [Misreading; 6] = [
         Self::KeyBesideItsCast,
         Self::KeyInTwoSpellings,
         Self::KeyShownTwice,
         Self::ImpliedKey,
         Self::FactoredKey,
         Self::ComputedEscape,
-        Self::PaddedCharacter,
     ];
 
     pub fn refusal(self) -> Error {
@@ -42,7 +40,6 @@ impl Misreading {
                 "Take what the operands of the OR have in common out of it.",
             ),
             Self::ComputedEscape => ("an expression after ESCAPE", "Write it as one string."),
-            Self::PaddedCharacter => ("N'…' with trailing spaces", "Leave out the N, or the spaces."),
         };
         Error::unsupported(form).with_hint(hint)
     }
@@ -50,7 +47,7 @@ impl Misreading {
 
 /// Whether the binder's error refuses a form that an earlier version may have answered wrongly.
 pub fn refuses_a_misreading(error: &Error) -> bool {
-    // A constant with trailing spaces beside a `character` is refused when it is folded.
+    // A constant with trailing spaces beside a `character` may be refused when it is folded.
     let padded = Expr::call(Function::Unpadded, vec![Expr::Literal(Value::Text(" ".into()), Type::Text)]);
     let mut refusals =
         Misreading::ALL.map(Misreading::refusal).into_iter().chain(padded.and_then(Expr::simplify).err());

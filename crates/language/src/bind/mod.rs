@@ -18,8 +18,8 @@
 //! | [`Subqueries`] | subqueries, until their place in the plan is known |
 //! | [`PlanBuilder`] | columns, copies, and the plans that stand for SQL's larger constructs |
 
-mod aggregate;
-mod call;
+pub(crate) mod aggregate;
+pub(crate) mod call;
 mod capture;
 mod change;
 mod character;
@@ -41,7 +41,7 @@ pub(crate) mod naming;
 mod nested;
 mod order;
 mod over_groups;
-mod padding;
+mod overlaps;
 pub(crate) mod peers;
 mod planned;
 mod qualify;
@@ -57,9 +57,11 @@ mod shown;
 mod spelling;
 mod stable;
 mod subquery;
+mod tail;
 mod twin_keys;
 pub(crate) mod types;
 mod typing;
+mod variadic;
 mod window;
 
 use std::cell::Cell;
@@ -89,7 +91,7 @@ use self::typing::Typing;
 use crate::build::subqueries::Subqueries;
 use crate::build::{PlanBuilder, without_unread_failures};
 use crate::syntax::Form;
-use crate::{Condition, Coordinate, Field, Name, Query, Recipient, Select, Table};
+use crate::{Condition, Coordinate, Field, Name, Query, Select, Table};
 
 /// Where the binder finds tables, captures and views, by the names that [`crate::Statement::relations`] gives.
 pub trait Relations {
@@ -122,6 +124,8 @@ impl Relations for BTreeMap<String, Table> {
     }
 }
 
+pub use self::tail::{PROPOSED, UniqueKey};
+
 /// What a client gives for a placeholder such as `$1`.
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Argument {
@@ -134,6 +138,7 @@ pub enum Argument {
     Array(Option<String>, Type),
     /// A value of type `character`, with its trailing spaces.
     Character(String),
+    Varchar(String),
 }
 
 /// Checks the parts of one statement. After an error it is of no further use.
@@ -174,7 +179,6 @@ pub struct Binder<'a> {
     lost: shown::Lost,
     /// Those of the outer joins so far.
     paddings: Vec<nested::Padding>,
-    recipient: Recipient,
 }
 
 /// What counts against [`crate::limits`].
@@ -212,7 +216,6 @@ impl<'a> Binder<'a> {
             is_rehearsal: false,
             lost: shown::Lost::default(),
             paddings: Vec::new(),
-            recipient: Recipient::Statement,
         }
     }
 
@@ -242,12 +245,6 @@ impl<'a> Binder<'a> {
     /// A binder whose plans tell which scans feed nothing: see [`crate::FEEDS_NOTHING`].
     pub fn for_tracing(mut self) -> Binder<'a> {
         self.builder.is_for_tracing = true;
-        self
-    }
-
-    /// A binder whose query's rows go to this recipient. Without this, they are taken to be computed with.
-    pub fn for_recipient(mut self, recipient: Recipient) -> Binder<'a> {
-        self.recipient = recipient;
         self
     }
 
@@ -341,8 +338,7 @@ impl<'a> Binder<'a> {
             self.rehearse(|binder| binder.rows(tree, Consumer::Query))?;
         }
         let consumer = if self.typing.parameters.is_some() { Consumer::Capture } else { Consumer::Client };
-        let rows = self.rows(tree, consumer)?;
-        let BoundQuery { plan, outputs } = self.with_padded_outputs(tree, rows)?;
+        let BoundQuery { plan, outputs } = self.rows(tree, consumer)?;
         let plan = self.finish_plan(plan)?;
         let fields = outputs.into_iter().map(|output| self.field(output.name, output.column)).collect();
         Ok(Query { plan, fields })

@@ -192,6 +192,7 @@ fn own_name(expr: &Expr, scalars: &BTreeMap<u32, Output>) -> Option<String> {
         Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
         Expr::Trim { .. } => "btrim",
         Expr::AtTimeZone { .. } => "timezone",
+        Expr::BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => "overlaps",
         _ => return None,
     };
     Some(name.to_owned())
@@ -222,7 +223,8 @@ pub fn column_name_of_type(name: &DataType) -> &'static str {
 
 /// What a column is called that is a literal cast to the type.
 pub(super) fn cast_name(ty: Type) -> &'static str {
-    match ty.innermost() {
+    match ty.member().unwrap_or(ty) {
+        Type::Character(_) => "bpchar",
         Type::Bool => "bool",
         Type::Int2 => "int2",
         Type::Int4 => "int4",

@@ -25,6 +25,11 @@ pub(super) fn operator(op: &BinaryOperator) -> Option<Function> {
         BinaryOperator::AtArrow => Function::Contains,
         BinaryOperator::ArrowAt => Function::ContainedBy,
         BinaryOperator::PGOverlap => Function::Overlaps,
+        BinaryOperator::PGBitwiseShiftLeft => Function::Before,
+        BinaryOperator::PGBitwiseShiftRight => Function::After,
+        BinaryOperator::Custom(symbol) => [Function::EndsNoLater, Function::StartsNoSooner, Function::Adjacent]
+            .into_iter()
+            .find(|it| it.name() == symbol)?,
         _ => return None,
     })
 }
@@ -35,13 +40,30 @@ pub(super) fn json_family(name: &str) -> Option<(Type, &str)> {
     of("jsonb_", Type::Jsonb).or_else(|| of("json_", Type::Json))
 }
 
+/// The same, if it is one of those functions of JSON that need more than their row in the table.
+pub(super) fn json_rule(name: &str) -> Option<(Type, &str)> {
+    match name {
+        "to_json" | "row_to_json" | "array_to_json" => Some((Type::Json, "to")),
+        "to_jsonb" => Some((Type::Jsonb, "to")),
+        _ => json_family(name).filter(|(ty, rest)| match *rest {
+            "build_array" | "build_object" | "extract_path" | "extract_path_text" => true,
+            "contains" | "contained" | "delete" | "delete_path" | "set" | "insert" => *ty == Type::Jsonb,
+            _ => false,
+        }),
+    }
+}
+
 pub(super) fn text(text: &str) -> Expr {
     Expr::Literal(Value::Text(text.into()), Type::Text)
 }
 
 /// The type of arrays of a value's type.
 pub(super) fn array_of(member: Type) -> Result<Type> {
-    member.array().ok_or_else(exact::several_dimensions)
+    let refusal = || match member {
+        Type::Range(_) => Error::unsupported("an array of ranges").with_hint("Cast them to text."),
+        _ => exact::several_dimensions(),
+    };
+    member.array().ok_or_else(refusal)
 }
 
 /// Fails for a type whose values SQL cannot group or sort.
@@ -63,6 +85,11 @@ pub(super) struct Padding {
 }
 
 impl Padding {
+    /// That of a side which has such a `witness`.
+    pub fn known_by(witness: Column, columns: &[Column]) -> Padding {
+        Padding { columns: columns.iter().copied().collect(), witness: Some(witness) }
+    }
+
     /// That of a side whose rows, where they are there, pass these conditions.
     pub fn of(side: &Plan, conditions: &[Expr]) -> Padding {
         let columns = side.columns();
@@ -138,12 +165,7 @@ impl Binder<'_> {
 
     /// A call of one of those functions of JSON that need more than their row in the table. None, for any other.
     pub(super) fn json_function(&mut self, name: &str, call: &ast::Function) -> Result<Option<Expr>> {
-        let (ty, rest) = match name {
-            "to_json" | "row_to_json" | "array_to_json" => (Type::Json, "to"),
-            "to_jsonb" => (Type::Jsonb, "to"),
-            _ if let Some(family) = json_family(name) => family,
-            _ => return Ok(None),
-        };
+        let Some((ty, rest)) = json_rule(name) else { return Ok(None) };
         Ok(Some(match rest {
             "to" | "build_array" | "build_object" => {
                 let function = if ty == Type::Json && rest == "to" { Function::ToJson } else { Function::named(name)? };
@@ -174,10 +196,10 @@ impl Binder<'_> {
                     (path.remove(0), if rest == "extract_path" { Function::Path } else { Function::PathText });
                 Expr::call(function, vec![value, Expr::call(Function::MakeArray, path)?])?
             }
-            "contains" if ty == Type::Jsonb => self.call(Function::Contains, plain_arguments(name, call)?)?,
-            "contained" if ty == Type::Jsonb => self.call(Function::ContainedBy, plain_arguments(name, call)?)?,
-            "delete" if ty == Type::Jsonb => self.call(Function::JsonbDelete, plain_arguments(name, call)?)?,
-            "delete_path" if ty == Type::Jsonb => self.call(Function::JsonbDeletePath, plain_arguments(name, call)?)?,
+            "contains" => self.call(Function::Contains, plain_arguments(name, call)?)?,
+            "contained" => self.call(Function::ContainedBy, plain_arguments(name, call)?)?,
+            "delete" => self.call(Function::JsonbDelete, plain_arguments(name, call)?)?,
+            "delete_path" => self.call(Function::JsonbDeletePath, plain_arguments(name, call)?)?,
             "set" | "insert" => {
                 let last = if rest == "set" { "create_if_missing" } else { "insert_after" };
                 self.call(Function::named(name)?, with_last_named(name, call, last)?)?

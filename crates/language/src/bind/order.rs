@@ -119,11 +119,8 @@ impl<'q> OrderAndLimit<'q> {
 
 impl Binder<'_> {
     /// Applies the tail to `VALUES`, a set operation or a query in parentheses.
-    pub(super) fn order_result(&mut self, mut rows: BoundQuery, tail: &OrderAndLimit) -> Result<BoundQuery> {
-        let types: Vec<_> = rows.outputs.iter().map(|it| self.declarations.text_type(&it.column.into())).collect();
+    pub(super) fn order_result(&mut self, rows: BoundQuery, tail: &OrderAndLimit) -> Result<BoundQuery> {
         if tail.is_empty() && !tail.inherits_order(&rows.plan) {
-            let columns: Vec<_> = rows.outputs.iter().map(|output| output.column).collect();
-            self.show_padded(&mut rows.plan, &columns, &types, &[], tail.consumer);
             return Ok(rows);
         }
         let columns = rows.columns();
@@ -136,7 +133,6 @@ impl Binder<'_> {
         let mut plan = rows.plan;
         let names: Vec<_> = targets[..width].iter().map(|target| target.name.clone()).collect();
         let columns = self.builder.materialize(&mut plan, targets.into_iter().map(|target| target.value).collect());
-        self.show_padded(&mut plan, &columns, &types, &keys, tail.consumer);
         Ok(BoundQuery::named(self.finish(plan, &columns, width, &keys, tail)?, names))
     }
 

@@ -131,7 +131,7 @@ impl Binder<'_> {
         let common =
             |outputs: (&Output, &Output)| TextType::common(&<[_; 2]>::from(outputs).map(|it| self.text_type_of(it)));
         let text_types: Vec<_> = left.outputs.iter().zip(&right.outputs).map(common).collect();
-        let sides = self.align([left, right], &text_types, &op.to_string())?;
+        let sides = self.align([left, right], &op.to_string())?;
         let plan = self.builder.set_operation(operation, all, sides)?;
         if !all || operation != SetOperation::Union {
             plan.columns().iter().try_for_each(|column| check_comparable(column.ty))?;
@@ -143,14 +143,11 @@ impl Binder<'_> {
     }
 
     fn text_type_of(&self, output: &Output) -> TextType {
-        match self.declarations.text_type(&output.column.into()) {
-            ty if output.untyped.is_some() && !ty.may_be_character() => TextType::Untyped,
-            ty => ty,
-        }
+        if output.untyped.is_some() { TextType::Untyped } else { self.declarations.text_type(&output.column.into()) }
     }
 
     /// Both sides, with the same types.
-    fn align(&mut self, sides: [BoundQuery; 2], text_types: &[TextType], construct: &str) -> Result<[Plan; 2]> {
+    fn align(&mut self, sides: [BoundQuery; 2], construct: &str) -> Result<[Plan; 2]> {
         let [BoundQuery { plan: left, outputs: of_left }, BoundQuery { plan: right, outputs: of_right }] = sides;
         if of_left.len() != of_right.len() {
             return Err(Error::new(
@@ -159,13 +156,10 @@ impl Binder<'_> {
             ));
         }
         let mut sides = [(left, Vec::new()), (right, Vec::new())];
-        for (outputs, common) in of_left.into_iter().zip(of_right).zip(text_types) {
-            let mut operands = Vec::new();
-            for output in <[_; 2]>::from(outputs) {
-                let ty = self.text_type_of(&output);
-                let operand = output.untyped.map_or(Operand::Typed(output.column.into()), Operand::Untyped);
-                operands.push(self.side_among(operand, ty, *common)?);
-            }
+        for outputs in of_left.into_iter().zip(of_right) {
+            let operand =
+                |output: Output| output.untyped.map_or(Operand::Typed(output.column.into()), Operand::Untyped);
+            let operands = <[_; 2]>::from(outputs).map(operand).into();
             for ((plan, columns), value) in sides.iter_mut().zip(self.typing.unify(operands, construct)?) {
                 columns.push(if let Expr::Column(column) = value { column } else { self.builder.compute(plan, value) });
             }
@@ -189,13 +183,9 @@ impl Binder<'_> {
                 operands.push(self.within(Scope::default(), Clause::Plain("VALUES"), |binder| binder.operand(value))?);
             }
         }
-        for (at, mut operands) in by_column.into_iter().enumerate() {
-            let types: Vec<_> = values.rows.iter().map(|row| self.text_type_as_written(&row.content[at])).collect();
+        for (at, operands) in by_column.into_iter().enumerate() {
+            let types: Vec<_> = values.rows.iter().map(|row| self.text_type(&row.content[at])).collect();
             let common = TextType::common(&types);
-            if common.may_be_character() {
-                let typed = operands.into_iter().zip(types);
-                operands = typed.map(|(operand, ty)| self.among_characters(operand, ty)).collect::<Result<_>>()?;
-            }
             let column = self.typing.unify(operands, "VALUES")?;
             columns.push(self.builder.column(column[0].ty()));
             let declared = Declared::common(values.rows.iter().map(|row| self.declared_type(&row.content[at])));

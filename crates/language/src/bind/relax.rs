@@ -11,6 +11,7 @@ use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
 use super::naming::{position, unparenthesized};
+use super::nested::Padding;
 use super::peers::{BoundSelect, Peers};
 use super::scope::Scopes;
 use crate::build::PlanBuilder;
@@ -340,7 +341,12 @@ impl Switches {
     }
 
     /// The join, which keeps unmatched rows when it is relaxed, and its switch.
-    pub(super) fn inner_join(&mut self, builder: &mut PlanBuilder, join: InnerJoin) -> Result<(Plan, Option<Expr>)> {
+    pub(super) fn inner_join(
+        &mut self,
+        builder: &mut PlanBuilder,
+        join: InnerJoin,
+        paddings: &mut Vec<Padding>,
+    ) -> Result<(Plan, Option<Expr>)> {
         let InnerJoin { left, mut right, position: at, keys } = join;
         let (label, subject, places, on) = match keys {
             KeyEqualities::Written(keys) => {
@@ -363,6 +369,7 @@ impl Switches {
         let own = right.columns();
         let presence = on.iter().find_map(|key| never_null_in(key, &own));
         let presence = presence.unwrap_or_else(|| builder.compute(&mut right, true.into()));
+        paddings.push(Padding::known_by(presence, &own));
         let matched = Expr::any([switch.clone(), not(is_null(presence.into()))]);
         Ok((
             Decorrelator::new(builder).dependent_join(left, JoinKind::Left, right, on)?.filter(vec![matched]),

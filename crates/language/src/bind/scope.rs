@@ -139,6 +139,12 @@ impl Scope {
         }
     }
 
+    /// Has the names of one column stand for another.
+    pub fn replace(&mut self, old: Column, new: Column) {
+        let all = self.relations.iter_mut().flat_map(|relation| &mut relation.columns).chain(&mut self.columns);
+        all.filter(|(_, value)| *value == old.into()).for_each(|(_, value)| *value = new.into());
+    }
+
     pub fn append(&mut self, other: Scope) -> Result<()> {
         let clashes = |new: &&Relation| self.relations.iter().any(|known| known.clashes_with(new));
         if let Some(Relation { name, .. }) = other.relations.iter().find(clashes) {

@@ -30,7 +30,7 @@ pub(super) struct Target {
     pub name: String,
     pub value: Expr,
     untyped: Option<Untyped>,
-    declared: Option<Declared>,
+    pub declared: Option<Declared>,
     /// Only the query of a new table [has any](Binder::planned_limit).
     limit: Limit,
     text_type: TextType,
@@ -210,7 +210,6 @@ impl Binder<'_> {
             }
             _ => {}
         }
-        self.show_padded(&mut plan, &columns, &text_types, &places, tail.consumer);
         let plan = self.finish(plan, &columns, width, &places, tail)?;
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
         columns.iter().zip(planned).for_each(|(column, (limit, constant))| self.note_output(*column, limit, constant));
@@ -251,7 +250,7 @@ impl Binder<'_> {
         Ok(self.builder.materialize(plan, values))
     }
 
-    fn targets(&mut self, items: &[SelectItem]) -> Result<Vec<Target>> {
+    pub(super) fn targets(&mut self, items: &[SelectItem]) -> Result<Vec<Target>> {
         let mut targets = Vec::new();
         for item in items {
             match item {
@@ -292,8 +291,7 @@ impl Binder<'_> {
         }
         let untyped = if let Operand::Untyped(untyped) = &operand { Some(untyped.clone()) } else { None };
         let value = self.typing.as_text_for_now(operand)?;
-        let text_type =
-            if value.ty() == Type::Text { self.text_type_as_written(expr) } else { TextType::TextOrVarchar };
+        let text_type = if value.ty() == Type::Text { self.text_type(expr) } else { TextType::TextOrVarchar };
         let (casts, wording) =
             if self.may_be_key_of_sets() { (self.casts_around(expr), Wording::of(expr)) } else { Default::default() };
         Ok(Target {

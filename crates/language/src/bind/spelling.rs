@@ -99,8 +99,8 @@ impl Binder<'_> {
                 let changes_limit = || self.declared_type(expr) != self.declared_type(inner);
                 let counts = match declared(data_type) {
                     Ok((Type::Text, _)) => {
-                        let from = self.text_type_as_written(inner);
-                        changes_limit() || from == TextType::TextOrVarchar || from != self.text_type_as_written(expr)
+                        let from = self.text_type(inner);
+                        changes_limit() || from == TextType::TextOrVarchar || from != self.text_type(expr)
                     }
                     Ok((ty, _)) => ty.is_numeric() && changes_limit(),
                     Err(_) => false,

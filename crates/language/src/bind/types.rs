@@ -3,6 +3,7 @@
 use exact::{Code, Error, Expr, Function, Result, Type};
 use sqlparser::ast::{self, DataType, ExactNumberInfo, TimezoneInfo};
 
+use super::nested::array_of;
 use super::typing::{Operand, Typing};
 use crate::TableColumn;
 
@@ -36,14 +37,20 @@ pub fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
         DataType::Uuid => Type::Uuid,
         DataType::JSON => Type::Json,
         DataType::JSONB => Type::Jsonb,
-        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(member, _)) => {
-            return declared(member).map(|(ty, max_chars)| (ty.declared_array(), max_chars));
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(..)) => {
+            // Any number of brackets means the same.
+            let mut member = name;
+            while let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(inner, _)) = member {
+                member = inner;
+            }
+            return declared(member).and_then(declared_array);
         }
         DataType::Interval { fields: None, precision: None } => Type::Interval,
         DataType::Real | DataType::Float4 | DataType::Float(ExactNumberInfo::Precision(..=REAL_BITS)) => Type::Float4,
         DataType::DoublePrecision | DataType::Float8 | DataType::Float(_) => Type::Float8,
-        DataType::Char(_) | DataType::Character(_) => {
-            return Err(Error::unsupported("type character").with_hint("Use text or varchar, which pad nothing."));
+        DataType::Char(length) | DataType::Character(length) => character(length.as_ref().map_or(Ok(1), max_chars)?)?,
+        DataType::Custom(name, modifiers) if let Some(ty) = named(&crate::Name::of_relation(name).text, modifiers) => {
+            ty?
         }
         other => {
             let known = !matches!(other, DataType::Custom(..));
@@ -53,12 +60,38 @@ pub fn declared(name: &DataType) -> Result<(Type, Option<u32>)> {
                 false => Error::new(Code::UNKNOWN_OBJECT, format!("type \"{name}\" does not exist")),
             };
             return Err(error.with_hint(
-                "The types are smallint, integer, bigint, numeric, text, varchar, uuid, boolean, date, time, \
-                 timestamp, json and jsonb, and arrays of those.",
+                "The types are smallint, integer, bigint, numeric, text, varchar, char, uuid, boolean, date, time, \
+                 timestamp, json and jsonb, arrays of those, and ranges.",
             ));
         }
     };
     Ok((ty, None))
+}
+
+/// The types for which SQL has no keyword.
+fn named(name: &str, modifiers: &[String]) -> Option<Result<Type>> {
+    match (name.strip_prefix("pg_catalog.").unwrap_or(name), modifiers) {
+        ("bpchar", []) => Some(Ok(Type::BPCHAR)),
+        ("bpchar", [length]) => length.parse().ok().filter(|length| *length > 0).map(character),
+        (name, []) => Type::ranges().find(|ty| ty.name() == name).map(Ok),
+        _ => None,
+    }
+}
+
+fn character(chars: u32) -> Result<Type> {
+    let refusal = |_| Error::unsupported(format_args!("a character of more than {} characters", u16::MAX));
+    chars.try_into().map(Type::Character).map_err(refusal)
+}
+
+/// What [`declared`] gives for an array of a type for which it has given this.
+pub(super) fn declared_array((member, max_chars): (Type, Option<u32>)) -> Result<(Type, Option<u32>)> {
+    match member {
+        Type::Character(1..) => {
+            Err(Error::unsupported("an array of character(n)").with_hint("Write bpchar[] or varchar(n)[]."))
+        }
+        Type::Range(_) => array_of(member).map(|ty| (ty, None)),
+        _ => Ok((member.declared_array(), max_chars)),
+    }
 }
 
 pub(super) fn is_varchar(name: &DataType) -> bool {
@@ -89,7 +122,13 @@ pub(crate) fn stored_column(name: String, ty: &DataType) -> Result<TableColumn> 
 
 impl Typing<'_> {
     pub(super) fn cast(&mut self, operand: Operand, (ty, max_chars): (Type, Option<u32>)) -> Result<Expr> {
-        let value = self.typed(operand, ty)?;
+        let mut value = self.typed(operand, ty)?;
+        // Unlike an assignment, it cuts off what is too long.
+        if let Type::Character(chars @ 1..) = ty
+            && value.ty() != ty
+        {
+            value = Expr::call(Function::Left, vec![self.dates.cast(value, Type::Text)?, Expr::integer(chars.into())])?;
+        }
         // Plain `numeric` keeps a value's digits, so the scale that is known stays known.
         let ty = if ty == Type::Numeric && value.ty().is_number() { value.ty().as_numeric() } else { ty };
         let value = self.dates.cast(value, ty)?;

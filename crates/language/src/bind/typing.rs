@@ -4,7 +4,6 @@ use exact::{Code, Dates, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast;
 
 use super::Argument;
-use super::misreading::Misreading;
 use super::scope::Clause;
 use crate::syntax::start;
 use crate::{Coordinate, Parameter, Reading, string_literal};
@@ -69,10 +68,6 @@ pub(super) struct Typing<'a> {
     pub dates: Dates,
     /// The stored literals that have been read as dates or timestamps: each position, with a text that every session reads so.
     pub stored_moments: Vec<(u32, String)>,
-    /// Whether a value of type `character` has been met: see [`super::character`].
-    pub has_characters: bool,
-    /// Whether the trailing spaces of one have been kept somewhere.
-    pub shows_padding: bool,
 }
 
 impl<'a> Typing<'a> {
@@ -90,8 +85,6 @@ impl<'a> Typing<'a> {
             now: None,
             dates: Dates::default(),
             stored_moments: Vec::new(),
-            has_characters: false,
-            shows_padding: false,
         }
     }
 
@@ -117,16 +110,14 @@ impl<'a> Typing<'a> {
                 Argument::Typed(value, ty) => return format!("({})", value.to_sql(*ty)),
                 Argument::Array(text, ty) => {
                     let literal = text.as_deref().map_or("NULL".to_owned(), string_literal);
-                    return format!("CAST({literal} AS {}[])", ty.name());
+                    return format!("CAST({literal} AS {}[])", ty.undeclared());
                 }
-                Argument::Character(text) => {
-                    let text = if self.shows_padding { text } else { text.trim_end_matches(' ') };
-                    return format!("N{}", string_literal(text));
-                }
+                Argument::Character(text) => return format!("N{}", string_literal(text)),
+                Argument::Varchar(text) => return format!("CAST({} AS varchar)", string_literal(text)),
                 Argument::Untyped(Some(text)) => string_literal(text),
                 Argument::Untyped(None) | Argument::Pending(_) => "NULL".to_owned(),
             };
-            settled.map_or_else(|| literal.clone(), |ty| format!("CAST({literal} AS {})", ty.name()))
+            settled.map_or_else(|| literal.clone(), |ty| format!("CAST({literal} AS {})", ty.undeclared()))
         };
         self.arguments.iter().zip(&self.settled).map(as_sql).collect()
     }
@@ -135,6 +126,7 @@ impl<'a> Typing<'a> {
     pub(super) fn argument_types(&self) -> Vec<Type> {
         let types = self.arguments.iter().zip(&self.inferred).map(|(argument, inferred)| match argument {
             Argument::Typed(_, ty) | Argument::Pending(Some(ty)) => *ty,
+            Argument::Character(_) => Type::BPCHAR,
             _ => inferred.unwrap_or(Type::Text),
         });
         types.collect()
@@ -152,7 +144,7 @@ impl<'a> Typing<'a> {
         if is_array != ty.member().is_some() {
             return *differs = true;
         }
-        let (own, ty) = (widest.innermost(), ty.innermost());
+        let [own, ty] = [*widest, ty].map(|ty| ty.member().unwrap_or(ty));
         // A driver would send a day as its own midnight, which in UTC may be on the day before.
         if own == Type::Timestamptz && ty.is_moment() {
             return;
@@ -200,23 +192,18 @@ impl<'a> Typing<'a> {
     /// A literal or a placeholder that stands in this kind of clause.
     pub(super) fn literal(&mut self, literal: &ast::ValueWithSpan, clause: Clause) -> Result<Operand> {
         let position = start(literal.span);
-        self.has_characters |= matches!(literal.value, ast::Value::NationalStringLiteral(_));
         let text = match &literal.value {
             ast::Value::Number(digits, _) => return Expr::number(digits).map(Operand::Typed),
             ast::Value::Boolean(value) => return Ok(Expr::from(*value).into()),
             ast::Value::Placeholder(name) => return self.placeholder(name, position, clause),
             ast::Value::Null => None,
-            // It is of type `character`, whose trailing spaces do not count, and which we lack.
-            ast::Value::NationalStringLiteral(text) if text.ends_with(' ') => {
-                return Err(Misreading::PaddedCharacter.refusal());
-            }
+            ast::Value::NationalStringLiteral(text) => return Expr::quoted(text, Type::BPCHAR).map(Operand::Typed),
             ast::Value::UnicodeStringLiteral(text) if text.contains('\0') => {
                 return Err(Error::new(Code::SYNTAX, "invalid Unicode escape value").at(position));
             }
             ast::Value::SingleQuotedString(text)
             | ast::Value::EscapedStringLiteral(text)
             | ast::Value::UnicodeStringLiteral(text)
-            | ast::Value::NationalStringLiteral(text)
             | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => Some(text.clone()),
             other => return Err(Error::unsupported(format_args!("the literal {other}"))),
         };
@@ -270,10 +257,8 @@ impl<'a> Typing<'a> {
                 Expr::quoted(&text, Type::Numeric)?.into()
             }
             Argument::Typed(value, ty) => Expr::Literal(value.clone(), *ty).into(),
-            Argument::Character(text) => {
-                self.has_characters = true;
-                Expr::quoted(text.trim_end_matches(' '), Type::Text)?.into()
-            }
+            Argument::Character(text) => Expr::quoted(text, Type::BPCHAR)?.into(),
+            Argument::Varchar(text) => Expr::quoted(text, Type::Text)?.into(),
             Argument::Pending(Some(ty)) => Expr::null(*ty).into(),
             Argument::Array(None, member) => Expr::null(member.declared_array()).into(),
             Argument::Array(Some(text), member) => self.dates.quoted(text, member.declared_array())?.into(),

@@ -16,6 +16,7 @@ use super::peers::in_full;
 use super::scope::{Clause, GROUPING_ARGUMENT, Scope};
 use super::typing::{Operand, common_type};
 use crate::build::aggregate::AggregateFunction;
+use crate::build::regression;
 use crate::build::window::{OrderItem, WindowKeys};
 use crate::parse;
 use crate::syntax::start;
@@ -94,10 +95,11 @@ impl Binder<'_> {
         let (call, default) = if let Some(function) = AggregateFunction::named(name) {
             let argument = self.aggregate_argument(function, name, call)?;
             self.check_not_nested([&argument])?;
-            return function.over_folds(argument, false, &mut |fold| {
-                let call = WindowCall::new(WindowFunction::Fold(fold.fold), vec![fold.argument], fold.ty);
-                self.add_window_call(written, &window, call, None)
-            });
+            return function.over_folds(argument, false, &mut |fold| self.add_window_fold(written, &window, fold));
+        } else if regression::is_of_pairs(name) {
+            let pair = self.pair(name, call)?;
+            self.check_not_nested(&pair)?;
+            return regression::over_folds(name, pair, &mut |fold| self.add_window_fold(written, &window, fold));
         } else if let Some(function) = ordered_set_named(name, call) {
             if !matches!(function, OrderedSet::StringAgg { .. }) || !clauses_of(call).is_empty() {
                 return Err(Error::unsupported(format_args!("OVER for {name} with an ORDER BY of its own")));
@@ -117,6 +119,16 @@ impl Binder<'_> {
                 .with_hint("Write EXCLUDE GROUP, which leaves out the same rows there."));
         }
         Ok(self.add_window_call(written, &window, call, default).into())
+    }
+
+    fn add_window_fold(
+        &mut self,
+        written: &ast::Function,
+        window: &WindowDefinition,
+        fold: exact::Aggregate,
+    ) -> Column {
+        let call = WindowCall::new(WindowFunction::Fold(fold.fold), vec![fold.argument], fold.ty);
+        self.add_window_call(written, window, call, None)
     }
 
     fn add_window_call(

@@ -43,7 +43,7 @@ impl AggregateFunction {
     pub fn takes(self, ty: Type) -> bool {
         match self {
             AggregateFunction::Plain(Fold::Min | Fold::Max) => {
-                !matches!(ty, Type::Bool | Type::Uuid | Type::Jsonb) && ty.is_comparable()
+                !matches!(ty, Type::Bool | Type::Uuid | Type::Jsonb | Type::Range(_)) && ty.is_comparable()
             }
             AggregateFunction::Logical(_) => ty == Type::Bool,
             AggregateFunction::Average => ty.is_number() || ty.is_float() || ty == Type::Interval,

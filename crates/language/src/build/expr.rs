@@ -33,7 +33,7 @@ pub fn canonical(value: Expr) -> Expr {
 
 /// A value that is equal only where the column's is identical. 1.0 and 1.00 are equal, but can be told apart.
 pub fn identity(column: &Column) -> Result<Expr> {
-    Expr::from(*column).cast(if column.ty.has_synonyms() { Type::Text } else { column.ty })
+    Expr::from(*column).spelling()
 }
 
 /// Replaces columns in an expression.

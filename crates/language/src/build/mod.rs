@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `subqueries`, `decorrelate` | a subquery as a join, so that no part of a plan refers to a row outside it |
-//! | `aggregate`, `grouping` | every aggregate in terms of four folds, and grouping sets as one grouping |
+//! | `aggregate`, `regression`, `grouping` | every aggregate in terms of four folds, and grouping sets as one grouping |
 //! | `window` | window functions, with their ties broken |
 //! | `set` | `UNION`, `INTERSECT` and `EXCEPT` as unions and aggregates |
 //! | `inherit` | the order that rows bring with them, spelled out where it shows |
@@ -23,6 +23,7 @@ pub mod inherit;
 pub mod mark;
 mod pull_up;
 mod recipe;
+pub mod regression;
 pub mod repeatable;
 pub mod set;
 pub mod subqueries;

@@ -11,9 +11,9 @@ use sqlparser::tokenizer::Token;
 
 use super::tokens::tokenize;
 use super::{Reader, with_reader};
+use crate::bind::aggregate::is_aggregate;
 use crate::bind::inline::definition_in;
 use crate::bind::naming::unparenthesized;
-use crate::build::aggregate::AggregateFunction;
 use crate::function::{identity, with_named_placeholders};
 use crate::syntax::start;
 use crate::{
@@ -267,8 +267,7 @@ impl Visitor for Calls {
             let name = Name::of_relation(&call.name).text;
             let name = name.trim_start_matches("pg_catalog.");
             self.has_others |= call.over.is_some() || ["generate_series", "unnest"].contains(&name);
-            self.has_aggregate |=
-                AggregateFunction::named(name).is_some() || name == "string_agg" || !call.within_group.is_empty();
+            self.has_aggregate |= is_aggregate(name) || !call.within_group.is_empty();
         }
         ControlFlow::Continue(())
     }

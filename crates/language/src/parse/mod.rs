@@ -22,6 +22,7 @@ mod regroup;
 mod rights;
 mod session;
 mod table;
+mod tail;
 pub(crate) mod tokens;
 mod user;
 mod what_if;

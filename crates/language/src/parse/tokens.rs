@@ -35,6 +35,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     check_ends_of_numbers(&tokens)?;
     join_continued_strings(&mut tokens)?;
     read_question_marks(&mut tokens);
+    read_operators_of_ranges(&mut tokens);
     tokens.retain_mut(|token| {
         governor::checkpoint();
         match &mut token.token {
@@ -113,6 +114,21 @@ fn read_question_marks(tokens: &mut [TokenWithSpan]) {
             tokens[at].span.end = tokens[at + 1].span.end;
             tokens[at + 1].token = Token::Whitespace(Whitespace::Space);
         }
+    }
+}
+
+/// The operators `&<`, `&>` and `-|-`, which the general tokenizer takes apart.
+fn read_operators_of_ranges(tokens: &mut [TokenWithSpan]) {
+    for at in 0..tokens.len() {
+        let symbol = match [0, 1, 2].map(|ahead| tokens.get(at + ahead).map(|next| &next.token)) {
+            [Some(Token::Ampersand), Some(Token::Lt), _] => "&<",
+            [Some(Token::Ampersand), Some(Token::Gt), _] => "&>",
+            [Some(Token::Minus), Some(Token::Pipe), Some(Token::Minus)] => "-|-",
+            _ => continue,
+        };
+        tokens[at].token = Token::CustomBinaryOperator(symbol.into());
+        tokens[at].span.end = tokens[at + symbol.len() - 1].span.end;
+        tokens[at + 1..at + symbol.len()].iter_mut().for_each(|part| part.token = Token::Whitespace(Whitespace::Space));
     }
 }
 

@@ -8,7 +8,7 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
 use super::Reader;
-use crate::syntax::{Inserted, Step, Verb};
+use crate::syntax::{Inserted, Step, Tail, Verb};
 use crate::{Command, Insert, Name, WhatIf};
 
 impl Reader<'_> {
@@ -20,7 +20,19 @@ impl Reader<'_> {
         Ok(WhatIf(self.lines(Self::step)?.into_iter().map(Arc::new).collect()))
     }
 
+    /// One of a scenario's.
     pub(super) fn step(&mut self) -> Result<Step> {
+        self.step_with(|reader, _| {
+            if reader.at_word("on") {
+                let hint = "Write an UPDATE, and an INSERT … SELECT of the rows for which NOT EXISTS holds.";
+                return Err(Error::unsupported("ON CONFLICT in a scenario").with_hint(hint).at(reader.position()));
+            }
+            reader.refuse_word("returning").map(|()| Tail::default())
+        })
+    }
+
+    /// One that ends in what `tail` reads.
+    fn step_with(&mut self, tail: impl FnOnce(&mut Self, &Verb) -> Result<Tail>) -> Result<Step> {
         let (position, first_mention) = (self.position(), self.mentions.as_ref().map_or(0, Vec::len));
         let (target, alias, verb) = if self.word("update") {
             let (table, alias) = self.target()?;
@@ -33,8 +45,8 @@ impl Reader<'_> {
             let using = self.joined_tables("using")?;
             (table, alias, Verb::Delete { using, condition: self.condition()? })
         } else if self.words(&["insert", "into"]) {
-            let insert = self.insert()?;
-            (insert.table.clone(), None, Verb::Insert(insert))
+            let (insert, alias) = self.insert()?;
+            (insert.table.clone(), alias, Verb::Insert(insert))
         } else if self.word("set") {
             let parameter = self.parameter()?;
             if !self.word("to") {
@@ -49,8 +61,8 @@ impl Reader<'_> {
             }
             return Err(self.unexpected("UPDATE, DELETE FROM, INSERT INTO, SET or SCENARIO"));
         };
-        self.refuse_word("returning")?;
-        let step = Step::new(self.text_since(position).to_owned(), position, target, alias, verb);
+        let tail = tail(self, &verb)?;
+        let step = Step { tail, ..Step::new(self.text_since(position).to_owned(), position, target, alias, verb) };
         for (place, mention) in self.mentions.iter_mut().flatten().skip(first_mention).enumerate() {
             mention.is_in_scenario = true;
             if place == 0 && step.is_insert() {
@@ -108,18 +120,18 @@ impl Reader<'_> {
         if self.word("default") { Ok(None) } else { self.expr().map(Some) }
     }
 
-    pub(super) fn insert(&mut self) -> Result<Insert> {
+    /// Also gives the table's alias.
+    fn insert(&mut self) -> Result<(Insert, Option<Name>)> {
         let table = self.relation()?;
+        let alias = self.word("as").then(|| self.name()).transpose()?;
         let [_, second, third] = self.parser.peek_tokens_ref().map(|next| &next.token);
         let opens_query = ["select", "with"].iter().any(|word| super::is_word(second, word))
             || *second == Token::LParen
             || (super::is_word(second, "values") && *third == Token::LParen);
         let listed = *self.peek() == Token::LParen && !opens_query;
         let columns = if listed { self.enclosed(Self::name)? } else { Vec::new() };
-        for (word, clause) in [("as", "an alias in INSERT"), ("overriding", "OVERRIDING")] {
-            if self.at_word(word) {
-                return Err(Error::unsupported(clause).at(self.position()));
-            }
+        if self.at_word("overriding") {
+            return Err(Error::unsupported("OVERRIDING").at(self.position()));
         }
         let rows = if self.words(&["default", "values"]) {
             Inserted::Values(Arc::new(vec![Vec::new()]))
@@ -140,12 +152,7 @@ impl Reader<'_> {
         } else {
             return Err(self.unexpected("VALUES or SELECT"));
         };
-        for (word, clause) in [("on", "ON CONFLICT"), ("returning", "RETURNING")] {
-            if self.at_word(word) {
-                return Err(Error::unsupported(clause).at(self.position()));
-            }
-        }
-        Ok(Insert { table, is_list_implied: columns.is_empty(), columns, rows })
+        Ok((Insert { table, is_list_implied: columns.is_empty(), columns, rows }, alias))
     }
 
     /// How many parentheses open before `VALUES`, unless what comes is to be read as a query. No query has `DEFAULT`.
@@ -175,7 +182,8 @@ impl Reader<'_> {
 
     /// An `UPDATE`, a `DELETE` or an `INSERT` that is meant to be stored.
     pub(super) fn change(&mut self) -> Result<Command> {
-        Ok(match self.step()? {
+        Ok(match self.step_with(Self::tail)? {
+            step if step.conflict_target().is_some() || step.returns_rows() => Command::Change(Arc::new(step)),
             Step { verb: Verb::Insert(insert), is_joined: false, .. } => Command::Insert(insert),
             step => Command::Change(Arc::new(step)),
         })

@@ -37,7 +37,7 @@ fn an_error_has_its_code_and_points_at_its_cause() {
         ("22001", "INSERT INTO a (id, s) VALUES (1, ^'long')"),
         ("22023", "CREATE CAPTURE q AS SELECT 1 ALLOW (SET $n int DEFAULT ^0 BETWEEN 1 AND 3)"),
         ("0A000", "CREATE TABLE t (x ^interval)"),
-        ("0A000", "UPDATE a SET k = 1 ^RETURNING k"),
+        ("0A000", "WHAT IF (UPDATE a SET k = 1 ^RETURNING k) TABLE a"),
         ("0A000", "SELECT ^bit_and(k) OVER () FROM a"),
         ("42P20", "SELECT 1 FROM a WHERE ^rank() OVER () = 1"),
         ("0A000", "SELECT ^random()"),

@@ -161,6 +161,7 @@ fn shown_default(column: &TableColumn, bytes_max: usize) -> Option<String> {
         {
             text
         }
+        _ if ty.is_character() => format!("'{}'::bpchar", text.trim_end_matches(' ').replace('\'', "''")),
         _ => format!("'{}'::{}", text.replace('\'', "''"), if is_varchar { "character varying" } else { ty.name() }),
     })
 }

@@ -12,6 +12,9 @@ impl Compiler {
         let to = PgType::declared(written)?;
         if written.to_string().contains('(') {
             let (ty, max_chars) = language::declared_type(written)?;
+            if ty.is_character() {
+                return Err(Error::unsupported("character(n) in a query of the catalog"));
+            }
             let value = vec![self.coerce(value, PgType::of(ty))?];
             return Ok(match max_chars {
                 Some(chars) => Scalar { ty: to, ..self.exact(Function::Varchar { chars, cut: true }, value)? },

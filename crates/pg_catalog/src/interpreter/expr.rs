@@ -140,6 +140,7 @@ impl Compiler {
                     Some(Argument::Character(written)) => {
                         Scalar::constant(PgType::named("text"), text(written.trim_end_matches(' ')))
                     }
+                    Some(Argument::Varchar(written)) => Scalar::constant(PgType::named("text"), text(written)),
                     None => return Err(Error::new(Code::UNKNOWN_PARAMETER, format!("there is no parameter {name}"))),
                 }
             }
@@ -222,6 +223,7 @@ impl Compiler {
                 inputs.push(Scalar::constant(PgType::named("text"), text("i")));
                 Function::RegexLike
             }
+            ">>" => return self.on_bits(inputs, |a, b| a >> (b & 63)),
             "^" => Function::Power,
             "^@" => Function::StartsWith,
             _ if let Some(function) = Function::PLAIN.iter().find(|it| it.operator() == Some(symbol)) => {
@@ -229,7 +231,6 @@ impl Compiler {
             }
             "&" => return self.on_bits(inputs, |a, b| a & b),
             "|" => return self.on_bits(inputs, |a, b| a | b),
-            ">>" => return self.on_bits(inputs, |a, b| a >> (b & 63)),
             _ => return Err(Error::unsupported(format_args!("operator {symbol}"))),
         };
         Ok(not_if(symbol.starts_with('!'), self.exact(function, inputs)?))

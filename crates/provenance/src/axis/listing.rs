@@ -146,7 +146,7 @@ fn integers(numbers: &Vector) -> Vec<u32> {
 
 /// What is equal only for identical values.
 fn spelled(column: Column) -> Result<Expr> {
-    Expr::from(column).cast(if column.ty.has_synonyms() { Type::Text } else { column.ty })
+    Expr::from(column).spelling()
 }
 
 /// The smallest part of a plan that has every combination of these columns that the plan has.

@@ -83,7 +83,7 @@ impl Answer {
                 column.no_total = if let Role::Other(cause) = role { Some(cause.reason()) } else { None };
             }
         }
-        answer.tag = rows.tag.map_or_else(|| format!("SELECT {}", answer.rows.len()), str::to_owned);
+        answer.tag = Rows::command_tag(rows.tag, answer.rows.len() as u64);
         Ok(answer)
     }
 }

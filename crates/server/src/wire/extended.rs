@@ -82,10 +82,7 @@ pub(super) enum State {
 
 impl Prepared {
     fn declared_oid(&self, index: usize) -> Option<u32> {
-        self.oids
-            .get(index)
-            .copied()
-            .filter(|oid| self.declared[index].is_some() || *oid == pgwire::api::Type::BPCHAR_ARRAY.oid())
+        self.oids.get(index).copied().filter(|_| self.declared[index].is_some())
     }
 
     /// The type that a parameter was described with, which it keeps whatever has become of the columns beside it. Absent

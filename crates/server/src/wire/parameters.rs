@@ -11,8 +11,7 @@ use crate::limits::{self, ARGUMENTS_BYTES_MAX};
 pub fn declared_type(oid: u32) -> Result<Option<Type>> {
     match Named::from_oid(oid) {
         _ if oid == 0 => Ok(None),
-        Some(Named::UNKNOWN | Named::BPCHAR_ARRAY) => Ok(None),
-        Some(Named::BPCHAR) => Ok(Some(Type::Text)),
+        Some(Named::UNKNOWN) => Ok(None),
         Some(Named::OID) => Ok(Some(Type::Int4)),
         Some(Named::OID_ARRAY) => Ok(Type::Int4.array()),
         named => Type::with_oid(oid).map(Some).ok_or_else(|| {
@@ -39,6 +38,7 @@ pub fn arguments(parameters: &[Parameter], dates: Dates) -> Result<(Vec<Argument
         governor::checkpoint();
         let argument = match argument(bytes, is_binary, oid, dates)? {
             Argument::Typed(value, ty) if is_shared => Argument::Untyped(dates.text_of(&value, ty)?),
+            Argument::Character(text) | Argument::Varchar(text) if is_shared => Argument::Untyped(Some(text)),
             argument => argument,
         };
         total_bytes += match &argument {
@@ -62,13 +62,11 @@ fn check_size(bytes: usize) -> Result<()> {
 
 /// The value of a parameter of the type that has this object id.
 fn argument(bytes: Option<&[u8]>, is_binary: bool, oid: u32, dates: Dates) -> Result<Argument> {
-    if oid == Named::BPCHAR_ARRAY.oid() && bytes.is_some() {
-        return Err(Error::unsupported("a parameter of type character[]").with_hint("Give it the type text[]."));
-    }
     Ok(match (bytes, declared_type(oid)?) {
         (_, None) => Argument::Untyped(bytes.map(text).transpose()?.map(str::to_owned)),
         (None, Some(ty)) => Argument::Typed(Value::Null, ty),
         (Some(bytes), Some(_)) if oid == Named::BPCHAR.oid() => Argument::Character(text(bytes)?.into()),
+        (Some(bytes), Some(_)) if oid == Named::VARCHAR.oid() => Argument::Varchar(text(bytes)?.into()),
         (Some(bytes), Some(ty)) if oid == Named::OID.oid() => {
             let number = match bytes.try_into().ok().filter(|_| is_binary) {
                 Some(bytes) => Value::Int(u32::from_be_bytes(bytes).into()),

@@ -104,7 +104,7 @@ impl Cursor {
         while count < limit {
             if self.next == self.batch.rows {
                 let Some(batch) = socket.attend(self.rows.batches.next()).await? else {
-                    return Ok(Some(self.rows.tag.map_or_else(|| format!("SELECT {count}"), str::to_owned)));
+                    return Ok(Some(Rows::command_tag(self.rows.tag, count)));
                 };
                 self.batch = batch?;
                 (self.next, self.rows_at_once) = (0, rows_at_once(&self.batch));

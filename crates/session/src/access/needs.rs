@@ -156,8 +156,11 @@ impl Check<'_> {
             Ok(BoundChange::Joined(change)) => change.reads.is_empty(),
             Err(_) => false,
         };
+        let shows_rows = step.is_merge()
+            || step.returns_rows()
+            || step.conflict_target().is_some_and(|target| !matches!(target, language::ConflictTarget::AnyKey));
         let is_blind =
-            !may_read && !step.is_merge() && !self.names.reads_its_target && (step.is_insert() || reads_no_column());
+            !may_read && !shows_rows && !self.names.reads_its_target && (step.is_insert() || reads_no_column());
         self.has_unseen_rows |= !may_read && !step.is_insert();
         for privilege in step.privileges() {
             self.write(privilege, &step.target, &step.text, is_blind).await?;

@@ -80,7 +80,12 @@ pub(crate) fn attempts_max(command: &Command, conflict: &exact::Error) -> u32 {
 pub(crate) fn only_appends_to(command: &Command, table: &str) -> bool {
     match command {
         Command::Insert(_) | Command::CopyFrom(_) => true,
-        Command::Change(step) => step.is_insert() && step.target.text == table && !step.relations().contains(table),
+        Command::Change(step) => {
+            step.is_insert()
+                && step.conflict_target().is_none()
+                && step.target.text == table
+                && !step.relations().contains(table)
+        }
         _ => false,
     }
 }

@@ -8,6 +8,11 @@ use crate::node::Node;
 /// Runs each line of the script on both, and compares the errors, the rows and the counts of rows. PostgreSQL is not told
 /// what follows a `--`.
 pub async fn agrees_with_postgresql(script: &str) {
+    agrees_but_for_the_order_of(&[], script).await
+}
+
+/// The same, where a statement may have several of these errors, of which PostgreSQL gives that of the earliest row.
+pub async fn agrees_but_for_the_order_of(errors: &[&str], script: &str) {
     let lines: Vec<_> = script.lines().map(str::trim).filter(|line| !line.is_empty()).map(str::to_owned).collect();
     let theirs = {
         let lines = lines.clone();
@@ -30,7 +35,9 @@ pub async fn agrees_with_postgresql(script: &str) {
             (Ok(tag), Ok((None, count))) => {
                 tag.rsplit(' ').next().and_then(|last| last.parse().ok()).unwrap_or(0) == *count
             }
-            (Err(ours), Err(code)) => ours.code.as_str() == code,
+            (Err(ours), Err(code)) => {
+                ours.code.as_str() == code || [ours.code.as_str(), code].iter().all(|it| errors.contains(it))
+            }
             _ => false,
         };
         differences.extend((!agrees).then(|| format!("{line}\n  ours:   {ours:?}\n  theirs: {theirs:?}")));

@@ -18,4 +18,5 @@ mod sessions;
 mod tables;
 mod transactions;
 mod upkeep;
+mod upserts;
 mod versions;

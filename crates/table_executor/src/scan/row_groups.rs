@@ -48,6 +48,6 @@ fn bounds_of_each(file: &OpenFile, position: usize, ty: Type) -> Result<Vec<Boun
 fn has_statistics(ty: Type) -> bool {
     ty.is_integer()
         || ty.is_moment()
-        || (ty.is_held_as_text() && !ty.is_nested())
+        || (ty.is_held_as_text() && !ty.is_nested() && !ty.has_synonyms())
         || matches!(ty, Type::Bool | Type::Decimal { precision: Some(_), .. })
 }

@@ -57,6 +57,26 @@ public class WithJdbc {
                 expect("{\"a\": 1.50} true", row.getObject(2) + " " + row.getBoolean(3));
             }
 
+            db.createStatement().execute("CREATE FUNCTION halved(x numeric) RETURNS numeric RETURN round(x / 2, 2)");
+            PreparedStatement rounds = db.prepareStatement("WITH RECURSIVE d (n, owed) AS (SELECT 0, halved(?)"
+                + " UNION ALL SELECT n + 1, halved(owed) FROM d WHERE n < ?) SELECT owed FROM d");
+            rounds.setBigDecimal(1, new BigDecimal("9"));
+            rounds.setInt(2, 1);
+            for (int run = 0; run < 8; run++) expect(List.of("4.50", "2.25"), column(rounds.executeQuery(), "owed"));
+
+            // A string is a varchar, whose spaces do not count beside a character. For the keys it appends RETURNING.
+            db.createStatement().execute("CREATE TABLE counts (code char(3) PRIMARY KEY, n int)");
+            PreparedStatement count = db.prepareStatement(
+                "INSERT INTO counts VALUES (?, 1) ON CONFLICT (code) DO UPDATE SET n = counts.n + 1 WHERE counts.code = ?",
+                Statement.RETURN_GENERATED_KEYS);
+            count.setString(1, "EU");
+            count.setString(2, "EU ");
+            for (int run = 1; run <= 8; run++) {
+                expect(1, count.executeUpdate());
+                expect(List.of("" + run), column(count.getGeneratedKeys(), "n"));
+            }
+            expect(List.of("3", "10"), column(about.getColumns(null, "public", "counts", "%"), "COLUMN_SIZE"));
+
             // It looks this type up in pg_type.
             ResultSet interval = db.createStatement().executeQuery("SELECT interval '1 day'");
             interval.next();

@@ -26,6 +26,15 @@ class Pandas(TestCase):
             self.assertEqual(pandas.read_sql_table("nested", self.db).to_dict("list"), frame.to_dict("list"))
             transaction.rollback()
 
+    def test_a_recursion_that_calls_a_function_becomes_a_frame(self) -> None:
+        with self.db.begin() as transaction:
+            self.db.exec_driver_sql("CREATE FUNCTION halved(x numeric) RETURNS numeric RETURN round(x / 2, 2)")
+            owed = """WITH RECURSIVE d (month, owed) AS (SELECT 0, CAST(:owed AS numeric)
+                UNION ALL SELECT month + 1, halved(owed) FROM d WHERE month < 2) SELECT *, 'E'::char(2) AS code FROM d"""
+            frame = pandas.read_sql(sqlalchemy.text(owed), self.db, params={"owed": 9})
+            self.assertEqual(frame.to_dict("list"), {"month": [0, 1, 2], "owed": [9, 4.5, 2.25], "code": ["E "] * 3})
+            transaction.rollback()
+
     def test_a_query_given_as_a_string(self):
         frame = pandas.read_sql("SELECT started_at FROM calls ORDER BY 1", self.db)
         self.assertEqual(frame.started_at[0], pandas.Timestamp("2026-01-05 10:00"))

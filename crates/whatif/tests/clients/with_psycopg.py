@@ -6,6 +6,7 @@ from unittest import TestCase, main
 
 import psycopg
 from psycopg.types.json import Json, Jsonb
+from psycopg.types.range import Range
 
 CUT = "WHAT IF (UPDATE plans SET rate = rate * %s WHERE name = %s) SELECT * FROM revenue"
 
@@ -38,6 +39,25 @@ class Psycopg(TestCase):
             sent = (Jsonb(document), Json(document), [Jsonb(document)], *lists, ['a "b"', "NULL", None])
             row = self.db.execute(f"SELECT {', '.join([mark] * len(sent))}::text[]", sent, binary=binary).fetchone()
             self.assertEqual(row, (document, document, [document], *lists, sent[-1]))
+
+    def test_recursions_and_functions_take_parameters(self) -> None:
+        self.db.execute("CREATE FUNCTION grown(x numeric, rise numeric) RETURNS numeric RETURN round(x * rise, 2)")
+        years = """WITH RECURSIVE y (n, fee, path) AS (SELECT 1, {0}::numeric, ARRAY[1]
+            UNION ALL SELECT n + 1, grown(fee, {0}), path || n + 1 FROM y WHERE n < {0}) SELECT fee, path FROM y"""
+        for mark, binary in (("%t", False), ("%b", True)):
+            for prepare in (False, True, True):
+                rows = self.db.execute(years.format(mark), [10, Decimal("1.5"), 2], binary=binary, prepare=prepare)
+                self.assertEqual(rows.fetchall(), [(10, [1]), (15, [1, 2])])
+
+    def test_an_upsert_returns_ranges_and_characters(self) -> None:
+        self.db.execute("CREATE TEMP TABLE terms (code char(3) PRIMARY KEY, valid daterange, band numrange)")
+        upsert = """INSERT INTO terms VALUES ({0}, {0}, {0})
+            ON CONFLICT (code) DO UPDATE SET valid = terms.valid * excluded.valid, band = {0} RETURNING *"""
+        for day, mark, binary in ((1, "%t", False), (2, "%b", True), (3, "%t", True)):
+            valid, band = Range(date(2026, 1, day), None), Range(Decimal("1.50"), Decimal(day + 1), "(]")
+            rows = self.db.execute(upsert.format(mark), ["EU", valid, band, band], binary=binary)
+            self.assertEqual((rows.fetchall(), rows.statusmessage), ([("EU ", valid, band)], "INSERT 0 1"))
+            self.assertEqual(rows.description[0].display_size, 3)
 
     def test_reads_work_in_the_default_transaction_and_writes_of_captures_do_not(self):
         with psycopg.connect() as db:
@@ -172,13 +192,13 @@ class Psycopg(TestCase):
         self.assertEqual([default for (default,) in self.db.execute(query)], shown)
         self.db.execute("DROP TABLE preset")
 
-    def test_a_character_is_shown_with_its_spaces_or_refused(self):
+    def test_a_character_is_shown_with_its_spaces(self):
         def ask(query):
             return self.db.pgconn.exec_params(query, [b"a  "], [1042])
 
         self.assertEqual(ask(b"SELECT $1 FROM plans ORDER BY 1").get_value(0, 0), b"a  ")
-        for query in b"SELECT coalesce($1, 'b')", b"SELECT concat(c, 'b') FROM (SELECT $1 AS c) s":
-            self.assertEqual(ask(query).error_field(psycopg.pq.DiagnosticField.SQLSTATE), b"0A000")
+        self.assertEqual(ask(b"SELECT coalesce($1, 'b')").get_value(0, 0), b"a  ")
+        self.assertEqual(ask(b"SELECT concat(c, 'b') FROM (SELECT $1 AS c) s").get_value(0, 0), b"a  b")
 
     def test_errors_have_a_position_or_a_hint(self):
         with self.assertRaises(psycopg.errors.UndefinedColumn) as raised:

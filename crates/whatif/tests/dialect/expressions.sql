@@ -56,3 +56,11 @@ SELECT n, width_bucket(n * 0.25, -2, 1.5, 3), width_bucket(n * 1.0, -7, 7.001, 9
 -- What a backslash protects in an array is neither white space nor NULL. Only ASCII has white space.
 SELECT s = ANY('{ one\ , t\wo , \NULL}'), 'a ' = ANY('{a\ }'), 'a' = ANY(E'{a\u00a0}'), 1 = ANY('{ }') FROM a
 SELECT width_bucket(n::numeric, 0, 1000000000000000000, 10), width_bucket(9, -1e45, 100, 2), width_bucket(1 / 3.0 * 3, 0, 1, 10) FROM (VALUES (999999999999999999), (999999999999999000)) v (n)
+-- A pattern that ends in its escape character is an error only for a text that gets so far.
+SELECT id, s LIKE 'x\', s LIKE 'one\', s ILIKE '%E\', s LIKE ANY (ARRAY['two\', 'o%']), s LIKE 'one%\', s LIKE '%_____\', s LIKE 'one!' ESCAPE '!' FROM a
+SELECT s LIKE 'on\' FROM a
+SELECT s LIKE '%____\' FROM a
+SELECT s LIKE ANY (ARRAY['x', 't%o\', '%w\']) FROM a
+SELECT id, to_char(x, 'FM$999,999,990.00'), to_char(-x, '9G999D9'), to_char(k, '000"th"'), to_char(x * 1000, '99.9%'), to_char(x / 100, 'FM9.99'), trim_scale(x * 1.00), trim_scale(k) FROM a
+SELECT id, format('%s: 100%% of %s on %3$s, %1$s %s', id, x, d), format('plain'), format('%s|%s|%s', k > 1, NULL, 'x'::char(3)), num_nonnulls(k, x, NULL, 'x'), num_nulls(d, k) FROM a
+SELECT format('%s %s', id) FROM a

@@ -72,6 +72,7 @@ fn json_and_arrays() {
     let service = Service::start(WHATIF, 1).unwrap();
     check("json.md", &service);
     check("arrays.md", &service);
+    check("ranges.md", &service);
 }
 
 #[test]

@@ -9,7 +9,7 @@ const SETUP: &str = "
     CREATE SCHEMA sales;
     CREATE TABLE plans (id integer NOT NULL, name varchar(20) DEFAULT 'it''s', rate numeric(10,6) DEFAULT 3, since date);
     CREATE TABLE sales.\"Calls\" (plan bigint, at timestamp, is_free boolean DEFAULT false, weight double precision, note text,
-      code varchar);
+      code varchar, currency char(3) DEFAULT 'US', padded bpchar, valid daterange DEFAULT '[2026-01-01,)');
     CREATE VIEW cheap AS SELECT id, name FROM plans WHERE rate < 1;
     CREATE USER ann PASSWORD 'x' IN ROLE pg_read_all_data";
 

@@ -1,0 +1,99 @@
+//! An `INSERT` with `ON CONFLICT` or `RETURNING`. Either needs the proposed rows in memory.
+
+use constraints::{Touch, check_proposed, check_restricted, check_written};
+use dataflow::batch_of;
+use edits::{Conflicts, edits_for, few_rows};
+use exact::{Code, Error, Result, Value};
+use futures::{StreamExt, stream};
+use language::{BoundChange, ConflictTarget, Edit, Step, UniqueKey};
+use load::Loader;
+use tables::{Constraint, Entry, Rule};
+
+use crate::change::Tables;
+use crate::lots::latest;
+
+type Row = Vec<Value>;
+
+/// Carries the statement out. Gives the rows that it has inserted or updated, as it has stored them.
+pub(crate) async fn insert(
+    tables: &Tables<'_>,
+    loader: &Loader,
+    step: &Step,
+    before: &Entry,
+    bound: BoundChange,
+) -> Result<Vec<Row>> {
+    let (call, table) = (tables.call, &before.table);
+    let keys = step.conflict_target().map_or(Ok(vec![]), |target| keys_named_by(target, before))?;
+    let update = match keys.first() {
+        Some(key) => call.bind(tables.scope, |mut binder| binder.update_on_conflict(step, table, key))?,
+        None => None,
+    };
+    let proposed = match bound {
+        BoundChange::Plain(language::Change { edit: Edit::Insert { rows }, .. }) => rows,
+        BoundChange::Joined(joined) => few_rows(joined.rows, tables).await?,
+        BoundChange::Plain(_) => unreachable!("it is an INSERT"),
+    };
+    if !keys.is_empty() {
+        check_proposed(call, before, &proposed).await?;
+        call.transaction.note_free_keys();
+    }
+    let conflicts = Conflicts::of(proposed, table, &keys, tables).await?;
+
+    let (mut updated, mut edits) = (vec![], vec![]);
+    if let Some(update) = update {
+        let pairs_of = async |rows: &[Row]| match rows.is_empty() {
+            true => Ok(vec![]),
+            false => tables.rows_over_proposed(update.pairs.clone(), table, rows).await,
+        };
+        if conflicts.has_repeat || !pairs_of(&conflicts.earlier).await?.is_empty() {
+            return Err(Conflicts::second_time());
+        }
+        let pairs = pairs_of(&conflicts.last).await?;
+        updated.extend(pairs.iter().map(|pair| pair[pair.len() - table.columns.len()..].to_vec()));
+        edits = edits_for(&update, table, pairs);
+    }
+    for edit in &edits {
+        load::edit(call, loader, before, edit).await?;
+    }
+    if !conflicts.new.is_empty() {
+        let rows = stream::iter([Ok(batch_of(&before.relations[0].types, &conflicts.new))]).boxed();
+        load::insert_rows(call, loader, &*latest(call, &table.name).await?, rows).await?;
+    }
+    check_written(call, before, if edits.is_empty() { Touch::Inserts } else { Touch::Anything }).await?;
+    for edit in &edits {
+        check_restricted(call, before, edit).await?;
+    }
+    Ok([updated, conflicts.new].concat())
+}
+
+fn keys_named_by(target: &ConflictTarget, entry: &Entry) -> Result<Vec<UniqueKey>> {
+    let table = entry.constrained();
+    let key = |constraint: &Constraint| match constraint.rule {
+        Rule::Key { are_nulls_distinct, .. } if constraint.is_enforced => {
+            Some(UniqueKey { positions: table.positions(&constraint.columns), are_nulls_distinct })
+        }
+        _ => None,
+    };
+    let all = table.constraints.own.iter().filter_map(key);
+    match target {
+        ConflictTarget::AnyKey => Ok(all.collect()),
+        ConflictTarget::Columns(names) => {
+            let named = names.iter().map(|name| table.table.position(name)).collect::<Result<Vec<_>>>()?;
+            let is_named = |key: &UniqueKey| {
+                key.positions.iter().all(|it| named.contains(it)) && named.iter().all(|it| key.positions.contains(it))
+            };
+            // One that takes NULLs for equal has all the conflicts of any other.
+            let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+            let strictest = all.filter(is_named).min_by_key(|key| key.are_nulls_distinct);
+            Ok(vec![strictest.ok_or_else(|| Error::new(Code::new(b"42P10"), message))?])
+        }
+        ConflictTarget::Constraint(name) => {
+            let constraint = table.constraints.own.iter().find(|own| own.name == name.text).ok_or_else(|| {
+                let message = format!("constraint \"{}\" for table \"{}\" does not exist", name.text, table.table.name);
+                Error::new(Code::UNKNOWN_OBJECT, message).at(name.position)
+            })?;
+            let message = "constraint in ON CONFLICT clause has no associated index";
+            Ok(vec![key(constraint).ok_or_else(|| Error::new(Code::new(b"42809"), message))?])
+        }
+    }
+}
