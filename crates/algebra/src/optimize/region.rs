@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use exact::{Column, Columns, Expr, Function, Result};
+use exact::{Column, Columns, Expr, Function, Result, Value};
 use itertools::Itertools;
 
 use super::Optimizer;
@@ -122,7 +122,11 @@ impl<'a> Region<'a> {
                 self.add(Action::Vary(vary), start);
             }
             Plan::Join { kind, left, right, on } => self.join(kind, *left, *right, on, above)?,
-            leaf => self.leaves.push(leaf),
+            leaf => {
+                let is_void = matches!(leaf, Plan::Limit { .. }) && is_never_passed(&leaf);
+                self.leaves.push(leaf);
+                self.add_conditions(Vec::from_iter(is_void.then(|| false.into())), start);
+            }
         }
         Ok(())
     }
@@ -243,5 +247,19 @@ fn demanded(condition: &Expr, mark: Column) -> Option<bool> {
         Expr::Column(column) if *column == mark => Some(true),
         Expr::Call { function: Function::Not, args, .. } => demanded(&args[0], mark).map(|found| !found),
         _ => None,
+    }
+}
+
+/// Whether its rows would all have to pass a condition that is never true.
+fn is_never_passed(plan: &Plan) -> bool {
+    let is_never_true = |condition: &Expr| condition.literal().is_some_and(|value| *value != Value::Bool(true));
+    match plan {
+        Plan::Filter { input, conditions } => conditions.iter().any(is_never_true) || is_never_passed(input),
+        Plan::Limit { input, offset, count } => {
+            let is_sound = |rows: &Expr| matches!(rows.literal(), Some(Value::Null | Value::Int(0..)));
+            is_sound(offset) && is_sound(count) && is_never_passed(input)
+        }
+        Plan::Sort { input, .. } | Plan::Keep { input, .. } | Plan::Extend { input, .. } => is_never_passed(input),
+        _ => false,
     }
 }
