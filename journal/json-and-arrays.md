@@ -25,38 +25,37 @@ The same trial found [an older bug](bugs/string_agg_of_large_groups_fills_memory
 
 ## Speed
 
-Five million events with five properties each, on one node with 4 quiet cores. **Ours is a development build**, with its checks and little optimisation; a release build has not been timed.
+Five million events with five properties each, on one quiet core, in an optimised build. Medians of seven runs:
 
-| Statement | Time |
-|---|--:|
-| `sum((properties ->> 'quantity')::numeric)` | 669 ms |
-| The same in DuckDB 2.0.1, on its `JSON` in memory | 294 ms |
-| A scenario on a rate, with the quantity as a column | 17 to 37 ms |
-| The same, with the quantity as a property | 19 to 41 ms |
-| Those two, where the events' key of the join may change too | 284 to 701 ms, and 941 to 2,326 ms |
+| `sum((properties ->> 'quantity')::numeric)` | Median | Range |
+|---|--:|--:|
+| Ours | 657 ms | 630 to 698 |
+| Ours again, beside two other timings | 720 ms | 682 to 833 |
+| DuckDB 2.0.1 with one thread, on its `JSON` in memory | 627 ms | 542 to 891 |
 
-The target for the first is twice DuckDB's time, so it is not yet shown to be met. The cause of the last line was not traced. The guess is that the cast, which may fail, stays above the join and so is made in each scenario.
+The target was twice DuckDB's time. An earlier figure of 2.3 times was of a development build.
+
+A scenario on a property was slower than on a column if the events' key of the join might change. **The guess was wrong** that the cast, which may fail, stayed above the join.
+A line without `BY` lets a scenario pick rows by any column, so the terms hold the documents, and a piece that reads only what is held anyway was not computed in advance. One that picks from a document or an array now is.
+The first such scenario took 1,740 ms against 65 on a column. It now takes 202 against 117, in a development build; on two million events, with seven different scenarios, the medians are 114 and 107 ms.
 
 ## PostgreSQL's own tests
 
-Version 15's regression files were run statement by statement on both servers. Those that set options, explain, or make indexes were left out.
+Version 15's regression files were run statement by statement on both servers. Those that set options, explain, copy, make indexes or end transactions were left out.
 
 | File | Same rows or error code | Refused | Both fail, with other codes | Other rows | Accepted wrongly |
 |---|--:|--:|--:|--:|--:|
-| `json` | 239 | 166 | 44 | 1 | 0 |
-| `jsonb` | 645 | 279 | 56 | 26 | 0 |
-| `arrays` | 230 | 145 | 38 | 23 | 0 |
+| `json` | 237 | 166 | 44 | 1 | 0 |
+| `jsonb` | 642 | 279 | 56 | 26 | 0 |
+| `arrays` | 229 | 145 | 38 | 23 | 0 |
 
 - **Refused, or failing otherwise:** `json_populate_record` and composite types (about 100 in each JSON file), `jsonpath` (79), text search (36 in each), assignment to a subscript, `VARIADIC`, arrays of several dimensions or another
   first place, arrays of rows and of the catalog's types, infinite dates, sets of several columns in a select list, and statements on tables that one of those would have made. Assignment to a subscript and `VARIADIC` get a syntax error.
-- **Other rows:** one `json_object_agg` without an order. Of the other 49, the 24 that were read show a table whose earlier write was refused.
+- **Other rows:** one `json_object_agg` without an order. The other 49 all read a table whose earlier write was refused.
 
 ## Checks
 
 - `exact/tests/it/nested.rs` holds each call to PostgreSQL by its value, each kernel to its definition, and the order of the codes to `rank()`.
-- `--nested` makes the fuzzer draw both types. Seeds 9000 to 9039, with `--with-changes` on three nodes, gave 2,648 scenarios and no difference. No longer campaign has been run.
-- Of 49 ways of saving one file of JSON lines, 31 gave the same rows and 11 an error with its cause. The other seven changed a value, which was loaded as it was written.
-
-## Left open
-
-Under a join that `WHY NOT` has made an outer one, a whole row such as `to_jsonb(orders)` is an object of nulls where PostgreSQL's relaxed query has NULL.
+- `--nested` makes the fuzzer draw both types. Seeds 9000 to 9039, with `--with-changes` on three nodes, gave 2,648 scenarios and no difference.
+- Seeds 28000 to 28099 with `--functions --recursive --with-changes` too gave 6,429 scenarios. One case differed: over an empty table, PostgreSQL's plan fails in a lateral `jsonb_object_keys` of a constant, and we give no rows. It is [a lead](leads.md).
+- Of 56 ways of saving one file of JSON lines, 36 gave the same rows and 11 an error with its cause. The other nine changed a value or left no line, and were loaded as they were written.

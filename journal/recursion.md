@@ -41,19 +41,18 @@ subquery's recursion, which had always been sorted.
 
 ## PostgreSQL's own tests
 
-Its `with.sql` of version 15 has 303 statements besides those of transactions. Each was sent to both, with temporary tables made lasting. This was before arrays and functions came, and before `SEARCH` and `CYCLE` were refused by name.
+Its `with.sql` of version 15 has 291 statements besides those of transactions, options, `EXPLAIN`, `COPY` and indexes. Each was sent to both, with temporary tables made lasting.
 
 | Outcome | Statements |
 |---|--:|
-| The same rows, or the same success | 79 |
-| The same error | 55 |
-| A syntax error: `SEARCH`, `CYCLE`, `EXPLAIN` with options, `INHERITS` and their like | 47 |
-| Refused: a write inside or after a `WITH` | 38 |
-| Refused: rules, triggers, their functions, and `CREATE RECURSIVE VIEW` | 23 |
-| Refused: arrays, `money`, `random()`, a subquery in `VALUES` | 9 |
-| A relation is missing, since the statement that makes it was refused or it is another file's | 16 |
+| The same rows, success or error code | 128 |
+| Refused: a write inside or after a `WITH` | 35 |
+| Refused: `SEARCH` and `CYCLE` | 19 |
+| Refused: rules, triggers, their functions, and `CREATE RECURSIVE VIEW` | 21 |
+| Refused otherwise: identity columns, `INHERITS`, row values, `random()`, a subquery in `VALUES` and their like | 15 |
+| A relation is missing, since the statement that makes it was refused | 16 |
+| Both fail, and we with one of those refusals or for an unknown type | 23 |
 | Other rows in a table, since a write to it was refused | 29 |
 | `pg_get_viewdef` shows a view as it was written | 2 |
-| `pg_typeof` of a quoted literal, in the catalog's interpreter | 2 |
-| Another code for a column without a type | 2 |
+| `pg_typeof` of a quoted literal, in the catalog's interpreter. One of them is accepted wrongly. | 2 |
 | Ran into the timeout: an endless recursion inside another's step, under a `LIMIT` | 1 |
