@@ -22,7 +22,9 @@ use crate::control::health::NodeStatus;
 use crate::control::{fitness, retirement};
 use crate::disk::blocking;
 use crate::file::SegmentFile;
-use crate::gather::door::{Lane, Ticket};
+use crate::gate::desk::{FillTurn, Reach};
+use crate::gate::ticket::Ticket;
+use crate::gate::{Turn, UserLoad};
 use crate::gather::receipt::Complete;
 use crate::gather::task::{Handler, Task};
 use crate::machine::Machine;
@@ -48,6 +50,8 @@ pub struct Cluster {
     machine: Arc<Machine>,
     timeout: Option<Timeout>,
     ticket: Option<Arc<Ticket>>,
+    /// The shape of the statement that it serves, or that has left its work behind.
+    statement: u64,
     ping_timeout: PingTimeout,
     preferred: Arc<BTreeSet<String>>,
 }
@@ -66,6 +70,7 @@ impl Cluster {
             machine: Arc::new(machine),
             timeout: None,
             ticket: None,
+            statement: 0,
             ping_timeout: PingTimeout::Long,
             preferred: Arc::default(),
         })
@@ -93,9 +98,9 @@ impl Cluster {
         Cluster { preferred: Arc::new(addresses), ..self.clone() }
     }
 
-    /// The same cluster, for one statement that may be refused under overload. See [`Task::lane`].
+    /// The same cluster, for one statement that may be refused under overload. See [`Task::guess`].
     pub fn with_ticket(&self, ticket: Ticket) -> Cluster {
-        Cluster { ticket: Some(Arc::new(ticket)), ..self.clone() }
+        Cluster { statement: ticket.statement, ticket: Some(Arc::new(ticket)), ..self.clone() }
     }
 
     /// The same cluster, for work that a statement leaves behind. That is never refused, and in no line.
@@ -103,9 +108,38 @@ impl Cluster {
         Cluster { ticket: None, ..self.clone() }
     }
 
-    /// Refuses the statement if a gather in this lane would be refused. If not, nothing refuses it later.
-    pub fn admit(&self, lane: Lane) -> Result<()> {
-        self.ticket.as_ref().map_or(Ok(()), |ticket| self.node.peers.door.admit(lane, ticket))
+    /// Refuses the statement if a gather that takes each holder so long would be refused. For work whose cost cannot be told.
+    pub async fn admit(&self, guess: Duration) -> Result<()> {
+        let Some(ticket) = &self.ticket else { return Ok(()) };
+        self.node.peers.book(ticket, guess, Reach::Cluster).await.map(drop)
+    }
+
+    /// Books work that takes only this node, and does it in its turn, if it has one. The work also tells its cost.
+    pub async fn book_here<T, F: Future<Output = (T, Duration)>>(
+        &self,
+        guess: Duration,
+        work: impl FnOnce(Option<&Turn>) -> F,
+    ) -> Result<T> {
+        let Some(ticket) = &self.ticket else { return Ok(work(None).await.0) };
+        let booked = self.node.peers.book(ticket, guess, Reach::ThisNode).await?;
+        let (outcome, cost) = work(Some(&booked.turn)).await;
+        booked.settle(Some(ticket), cost);
+        Ok(outcome)
+    }
+
+    /// Waits for the right to fill the cache from many terms. `None` if the cluster is too busy with other statements than this one's like.
+    pub async fn book_fill(&self) -> Option<FillTurn> {
+        self.node.peers.book_fill(self.statement).await
+    }
+
+    /// As the gate sees them.
+    pub async fn loads_by_user(&self) -> Vec<UserLoad> {
+        self.node.peers.loads_by_user().await
+    }
+
+    /// The share of the cluster's time that is asked for. Only the gate counts what is refused.
+    pub fn load(&self) -> f64 {
+        self.node.peers.desk.load()
     }
 
     /// When the statement began, if it would rather be refused than wait long.
@@ -116,16 +150,6 @@ impl Cluster {
     /// How long it would wait, unless for ever.
     pub fn patience(&self) -> Option<Duration> {
         self.ticket.as_ref()?.patience()
-    }
-
-    /// Whether the cluster is overloaded, by the measure of that patience.
-    pub fn is_rushed(&self) -> bool {
-        self.ticket.as_ref().is_some_and(|ticket| self.node.peers.door.is_rushed(ticket))
-    }
-
-    /// Counts work that is no gather's in this node's line.
-    pub async fn in_lane<T, E>(&self, lane: Lane, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
-        self.ticket.as_ref().map(|_| self.node.peers.door.gauge(lane)).unwrap_or_default().measure(work).await
     }
 
     /// How long a statement waits for what it cannot reach.

@@ -13,6 +13,7 @@
 //! | `disk` | a node uses its disk |
 //! | `catalog` | a node answers without asking the catalog, and how a change is made that cannot be forgotten |
 //! | `transport` | nodes call each other, and tell the slow from the dead |
+//! | `gate` | work is let in or refused, and in what order it is served |
 //! | `replication` | a segment gets its copies, is read from another node, is repaired and is collected |
 //! | `commit` | a write becomes visible all at once |
 //! | `gather` | an answer is gathered from the shards, and known to be whole |
@@ -36,6 +37,7 @@ mod error;
 mod etcd;
 mod file;
 mod founding;
+mod gate;
 mod gather;
 mod machine;
 mod moving;
@@ -73,7 +75,9 @@ pub use etcd::acceptance::{recover_lone_node, recover_own_etcd};
 pub use etcd::recover::{Changes, Recovered, Sacrifice};
 pub use file::SegmentFile;
 pub use founding::Initialised;
-pub use gather::door::{Lane, Ticket};
+pub use gate::desk::FillTurn;
+pub use gate::ticket::Ticket;
+pub use gate::{Class, Turn, UserLoad};
 pub use gather::receipt::Complete;
 pub use gather::task::{AnyTask, Handler, Task};
 pub use placement::losses_survived;

@@ -192,7 +192,7 @@ impl Node {
             }
             Request::Vouch(revision) => self.catalog.vouches_until(revision).map_or(Reply::Declined, |_| Reply::Done),
             Request::FreeBytes => Reply::FreeBytes(self.disk.free_bytes().await?),
-            Request::Read { segment, offset, gives_way } => self.fetcher.read_chunk(segment, offset, gives_way).await?,
+            Request::Read { segment, offset, is_repair } => self.fetcher.read_chunk(segment, offset, is_repair).await?,
             Request::Holds { segments, map } => Reply::Held(self.surplus.confirm(&segments, map).await),
             Request::Keeps(claims) => Reply::Held(Box::pin(self.trees.vouch(claims)).await),
             Request::Lacks(segment) => {
@@ -207,6 +207,7 @@ impl Node {
             }
             _ if self.catalog.view().me.is_none() => Reply::Declined,
             Request::Run(request) => self.gatherer.serve(request).await?,
+            Request::Gate(call) => Reply::Ruling(self.peers.desk.answer(call)),
             Request::Forget(gather) => {
                 self.gatherer.forget(gather);
                 Reply::Done

@@ -19,8 +19,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(2);
 
 /// What a first try earns, in repeats.
 const SHARE: f64 = 0.2;
-/// What it costs to take a request to another node, which repeats messages but no work.
-const DIVERSION: f64 = 0.25;
 const SAVED_MAX: f64 = 200.0;
 /// The part of the savings that is kept for the repeats without which a request may never be answered.
 const RESERVE: f64 = 100.0;
@@ -111,28 +109,23 @@ impl Budget {
 
     /// Whether a request may be repeated merely to save time.
     pub fn allows_hedge(&self) -> bool {
-        self.take_above(1.0, RESERVE)
-    }
-
-    /// Whether a request that was given back may go to other nodes. That comes before hedges, which add to the load.
-    pub fn allows_diversion(&self) -> bool {
-        self.take_above(DIVERSION, RESERVE / 2.0)
+        self.take_above(RESERVE)
     }
 
     /// Waits for the right to repeat a request that may never be answered.
     pub async fn spend(&self) {
         let _first = self.line.lock().await;
-        while !self.take_above(1.0, 0.0) {
+        while !self.take_above(0.0) {
             sleep(RESERVE_GROWS_EVERY).await;
         }
     }
 
-    fn take_above(&self, cost: f64, floor: f64) -> bool {
+    fn take_above(&self, floor: f64) -> bool {
         let mut savings = self.savings.lock();
         let grown = savings.repeats + savings.counted.elapsed().div_duration_f64(RESERVE_GROWS_EVERY);
         let repeats = savings.repeats.max(grown.min(RESERVE));
-        let is_allowed = repeats >= floor + cost;
-        *savings = Savings { repeats: repeats - cost * f64::from(is_allowed), counted: Instant::now() };
+        let is_allowed = repeats >= floor + 1.0;
+        *savings = Savings { repeats: repeats - f64::from(is_allowed), counted: Instant::now() };
         if is_allowed {
             metrics::counter!("whatif_repeats_total").increment(1);
         }

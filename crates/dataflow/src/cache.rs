@@ -62,12 +62,7 @@ pub struct Cache {
     pub(crate) doubted: Notify,
     /// Held by whoever fills the cache from many terms, so that a node starts one such pass at a time.
     pub long_pass: tokio::sync::Mutex<()>,
-    /// The places of those that hold that or wait for it, and that nobody awaits.
-    pub line_for_long_pass: tokio::sync::Semaphore,
 }
-
-/// A flood of shapes leaves a node no more passes to make than this.
-const LONG_PASSES_MAX: usize = 4;
 
 type Slot = (TypeId, Segment, [u8; 32]);
 
@@ -106,7 +101,6 @@ impl Cache {
             state: Mutex::new(State { metrics, ..State::default() }),
             doubted: Notify::new(),
             long_pass: Default::default(),
-            line_for_long_pass: tokio::sync::Semaphore::new(LONG_PASSES_MAX),
         }
     }
 

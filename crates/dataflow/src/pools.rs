@@ -3,21 +3,21 @@
 //! The [`scheduler`] shares out the cores. What is bounded here is memory: a job is at most a node's share of one stage,
 //! and needs a permit from the pool of its priority.
 //!
-//! Short scans have permits and a line of their own, so they neither wait behind long ones nor are refused for their sake. Nor does a small
-//! write wait behind a capture (see [`scheduler::HEAD_START`]).
+//! Scans get theirs in the order in which the gate has made them due, and small writes pass captures (see `scheduler::line`).
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use cluster::{Lane, StatementId};
+use cluster::{Class, StatementId, Turn};
 use exact::Result;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
-use scheduler::Account;
+use scheduler::{Account, Place, Rank};
 pub use scheduler::{Permit, Priority, Queue, Spawned};
 use tables::from_cluster;
 use tokio::sync::mpsc;
 
 use crate::node::Dataflow;
+use crate::step::Step;
 
 /// How far a stream runs ahead of its reader, in items.
 const READ_AHEAD: usize = 2;
@@ -30,10 +30,9 @@ const MAX_STREAMS: usize = 16;
 
 /// A node's pool for each priority.
 pub struct PriorityPools {
-    by_priority: [PriorityPool; 3],
-    pub(crate) short_scans: PriorityPool,
-    /// For bulk work that only fills the cache. Many may be wanted at once, and no write is to wait behind them.
-    pub(crate) chores: PriorityPool,
+    interactive: PriorityPool,
+    scans: PriorityPool,
+    bulk: PriorityPool,
 }
 
 impl PriorityPools {
@@ -41,33 +40,30 @@ impl PriorityPools {
     pub(crate) fn new(cores: usize, scans_bytes: usize) -> PriorityPools {
         let job_bytes = (scans_bytes / (cores + 1)).min(JOB_BYTES_MAX);
         // Each quantum is well above what a job of that priority usually takes.
-        let bulk = PriorityPool::new(Priority::Bulk, 3, cores, job_bytes, Duration::from_secs(2));
-        bulk.jobs.let_newcomers_pass();
-        let scan = PriorityPool::new(Priority::Scan, 2, cores + 1, job_bytes, Duration::from_millis(500));
-        let short = PriorityPool::new(Priority::Scan, 1, cores + 1, job_bytes, Duration::from_millis(50));
+        let [short, long, longest] = [10, 500, 2000].map(Duration::from_millis);
         PriorityPools {
-            short_scans: short,
-            chores: PriorityPool::new(Priority::Bulk, 3, cores, job_bytes, Duration::from_secs(10)),
-            by_priority: [
-                // Far more jobs than cores, so that those that were wrongly thought cheap do not hold up the others.
-                PriorityPool::new(Priority::Interactive, 0, cores + 15, job_bytes / 4, Duration::from_millis(10)),
-                scan,
-                bulk,
-            ],
+            // Far more jobs than cores, so that those that were wrongly thought cheap do not hold up the others.
+            interactive: PriorityPool::new(Priority::Interactive, cores + 15, job_bytes / 4, short, |_| {
+                Rank::default()
+            }),
+            scans: PriorityPool::new(Priority::Scan, cores + 1, job_bytes, long, Account::rank_among_scans),
+            bulk: PriorityPool::new(Priority::Bulk, cores, job_bytes, longest, Account::rank_in_bulk),
         }
     }
 
     /// The pool for jobs of this priority.
     pub fn of(&self, priority: Priority) -> &PriorityPool {
-        &self.by_priority[priority as usize]
+        match priority {
+            Priority::Interactive => &self.interactive,
+            Priority::Scan => &self.scans,
+            Priority::Upkeep | Priority::Bulk => &self.bulk,
+        }
     }
 }
 
 /// The permits of one priority.
 pub struct PriorityPool {
     priority: Priority,
-    /// At the door.
-    pub(crate) lane: Lane,
     jobs: Queue,
     /// Jobs that wait for other jobs. In the same queue they could take every permit, and wait for ever.
     waiters: Queue,
@@ -77,10 +73,17 @@ pub struct PriorityPool {
 }
 
 impl PriorityPool {
-    fn new(priority: Priority, lane: Lane, max_jobs: usize, job_bytes: usize, quantum: Duration) -> PriorityPool {
+    fn new(
+        priority: Priority,
+        max_jobs: usize,
+        job_bytes: usize,
+        quantum: Duration,
+        rank: fn(&Account) -> Rank,
+    ) -> PriorityPool {
         let queue = |max_running| Queue::new("statements", max_running, MAX_WAITING_JOBS, quantum);
         let streams = queue(MAX_STREAMS.max(max_jobs));
-        PriorityPool { priority, lane, jobs: queue(max_jobs), waiters: queue(MAX_WAITERS), streams, job_bytes }
+        let jobs = Queue::ranking("statements", max_jobs, MAX_WAITING_JOBS, quantum, rank);
+        PriorityPool { priority, jobs, waiters: queue(MAX_WAITERS), streams, job_bytes }
     }
 
     /// The right to run a job.
@@ -146,19 +149,27 @@ impl Dataflow {
     pub fn detached(&self) -> Dataflow {
         Dataflow { cluster: self.cluster.without_ticket(), is_part_of_attempt: false, ..self.clone() }
     }
+}
 
+impl Step {
     /// Runs a stage on this node alone. A scan waits in the same line as other nodes' requests, and may be refused like those.
-    pub(crate) async fn past_door<T>(
-        &self,
-        pool: &PriorityPool,
-        stage: impl Future<Output = Result<T>> + Send,
-    ) -> Result<T> {
-        if pool.priority != Priority::Scan {
+    pub(crate) async fn in_line<T>(&self, stage: impl Future<Output = Result<T>> + Send) -> Result<T> {
+        if self.priority != Priority::Scan {
             return stage.await;
         }
-        self.cluster.admit(pool.lane).map_err(from_cluster)?;
-        self.cluster.in_lane(pool.lane, stage.boxed()).await
+        let stage = stage.boxed();
+        self.dataflow.cluster.book_here(self.guess, |turn| in_turn(turn, stage)).await.map_err(from_cluster)?
     }
+}
+
+/// The current statement's work, done in this turn, and what it has cost.
+pub(crate) fn in_turn<F: Future>(turn: Option<&Turn>, work: F) -> impl Future<Output = (F::Output, Duration)> + use<F> {
+    let account = Account::current();
+    if let Some(&Turn { price, class, due_in, .. }) = turn {
+        let (is_light, is_long) = (class == Class::Light, class == Class::Long);
+        account.line_up(Place { due: Instant::now() + due_in, price, is_light, is_long });
+    }
+    work.map(move |outcome| (outcome, account.take_cost()))
 }
 
 /// Starts a job that mostly waits for other nodes. It is not demoted with its statement, so that it keeps its timers.
@@ -191,10 +202,14 @@ mod tests {
     #[tokio::test]
     async fn a_short_scan_waits_for_no_long_one() {
         let pools = PriorityPools::new(1, 1 << 30);
-        let long = pools.of(Priority::Scan);
-        let _ahead = (long.permit(false).await, long.permit(false).await);
-        assert!(long.permit(false).now_or_never().is_none());
-        assert!(pools.short_scans.permit(false).now_or_never().is_some());
+        let permit = |is_light| {
+            let account = Account::current();
+            account.line_up(Place { due: Instant::now(), price: Duration::ZERO, is_light, is_long: false });
+            account.govern(pools.of(Priority::Scan).permit(false)).now_or_never()
+        };
+        let _ahead = (permit(false).unwrap(), permit(false).unwrap());
+        assert!(permit(false).is_none());
+        assert!(permit(true).is_some());
     }
 
     #[tokio::test]

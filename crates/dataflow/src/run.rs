@@ -100,7 +100,7 @@ impl Dataflow {
     pub(crate) async fn run_stages(&self, stages: Vec<Stage>, inputs: Inputs, executor: Executor) -> Result<Flow> {
         let (last, mut report) = self.run_to_last(stages, inputs, executor, Goal::Answer).await?;
         let last = last.on_all_cores();
-        let (batches, trace) = self.past_door(last.pool(), last.stream()).await?;
+        let (batches, trace) = last.in_line(last.stream()).await?;
         report.traces.push(trace);
         Ok(Flow { batches, report })
     }
@@ -170,11 +170,11 @@ impl Dataflow {
             let (result, trace) = match runs {
                 Runs::Once => {
                     let step = step.on_all_cores();
-                    let (rows, trace) = self.past_door(step.pool(), step.collect(&[])).await?;
+                    let (rows, trace) = step.in_line(step.collect(&[])).await?;
                     (Input::Rows(Arc::new(rows)), trace)
                 }
                 Runs::Shuffled { key } => {
-                    self.cluster.admit(self.node.pools.of(step.priority).lane).map_err(tables::from_cluster)?;
+                    self.cluster.admit(step.guess).boxed().await.map_err(tables::from_cluster)?;
                     let (result, nodes) = self.shuffle(step, key).await?;
                     report.nodes = report.nodes.max(nodes);
                     (result, None)

@@ -11,11 +11,12 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use algebra::{Plan, Source};
 use async_trait::async_trait;
 use bytes::Bytes;
-use cluster::{AnyTask, Shard};
+use cluster::{AnyTask, Class, Shard, Turn};
 use exact::{Error, Result, Type};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -25,7 +26,7 @@ use term_executor::{Encoder, Layout, Trace};
 use crate::budget::{Held, is_over_budget};
 use crate::input::{Input, Inputs, statistics};
 use crate::node::Dataflow;
-use crate::pools::{Priority, coordinate};
+use crate::pools::{Priority, coordinate, in_turn};
 use crate::portion::{Division, WHOLE};
 use crate::release::Release;
 use crate::step::{Executor, Step, StepRequest, scan_part};
@@ -201,8 +202,12 @@ impl ShardTask {
         })
     }
 
-    async fn run_together(&self, shards: &[Shard]) -> cluster::Result<Output> {
-        self.output(&self.step, shards).await.map_err(to_cluster)
+    async fn run_as(&self, step: &Step, shards: &[Shard]) -> cluster::Result<Vec<Output>> {
+        let outputs = match step.wired_runs(shards) {
+            Some(runs) => step.run_each(runs.iter().map(Vec::as_slice).collect(), |run| self.output(step, run)).await,
+            None => step.run_all(shards, |run| self.output(step, run)).await,
+        };
+        outputs.map_err(to_cluster)
     }
 
     async fn combined(&self, outputs: Vec<Output>) -> Result<Output> {
@@ -278,23 +283,30 @@ impl cluster::Task for ShardTask {
         self.step.sends_many_files().then(|| self.request().map(narrow))
     }
 
-    fn lane(&self) -> Option<cluster::Lane> {
-        self.step.is_awaited().then(|| self.step.pool().lane)
+    fn guess(&self) -> Option<Duration> {
+        self.step.is_awaited().then_some(self.step.guess)
     }
 
-    fn needs_first_holder(&self) -> bool {
-        self.step.reads_cached_pieces() || self.step.wires().next().is_some()
+    fn is_light(&self) -> bool {
+        self.step.priority == Priority::Interactive
     }
 
     async fn run(&self, shard: Shard) -> cluster::Result<Output> {
-        self.run_together(&[shard]).await
+        self.output(&self.step, &[shard]).await.map_err(to_cluster)
     }
 
     async fn run_all(&self, shards: &[Shard]) -> cluster::Result<Vec<Output>> {
-        let Some(runs) = self.step.wired_runs(shards) else {
-            return self.step.run_all(shards, |shards| self.run_together(shards)).await;
-        };
-        self.step.run_each(runs.iter().map(Vec::as_slice).collect(), |shards| self.run_together(shards)).await
+        self.run_as(&self.step, shards).await
+    }
+
+    async fn run_in_turn(&self, shards: &[Shard], turn: &Turn) -> cluster::Result<(Vec<Output>, Duration)> {
+        let mut step = self.step.clone();
+        if turn.class != Class::Light {
+            // However little it reads, or a flood of such would pass all scans.
+            step.priority = step.priority.max(Priority::Scan);
+        }
+        let (outputs, cost) = in_turn(Some(turn), self.run_as(&step, shards)).await;
+        Ok((outputs?, cost))
     }
 
     async fn combine(&self, outputs: Vec<Output>) -> cluster::Result<Vec<Output>> {

@@ -8,6 +8,7 @@ mod small_tables;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use algebra::{Plan, Source};
 use cluster::{LatencyClass, Shard};
@@ -53,8 +54,8 @@ pub(crate) struct Step {
     pub inputs: Arc<Inputs>,
     pub executor: Executor,
     pub priority: Priority,
-    /// Whether, if it is a scan, it is a short one.
-    is_short: bool,
+    /// How long it will take a node. Only its coordinator knows.
+    pub guess: Duration,
     /// Whether the table executor may use several cores for one run.
     is_parallel: bool,
     /// Present if it is run for only this much of one shard.
@@ -78,22 +79,22 @@ impl Step {
         let plan = plan.into();
         let input = |source: Source| inputs.get(&source).cloned().map(|input| (source, input));
         let inputs: Inputs = plan.sources().into_iter().filter_map(input).collect();
-        let Weight { priority, is_short } = weigh(&plan, &inputs, executor, &dataflow);
+        let Weight { priority, guess } = weigh(&plan, &inputs, executor, &dataflow);
         let mut step = Step {
             dataflow,
             plan,
             inputs: Arc::new(inputs),
             executor,
             priority,
-            is_short,
+            guess,
             is_parallel: false,
             portion: None,
             versions: vec![],
             wire: None,
         };
         let with =
-            |(priority, is_short): (Priority, bool), own: &Step| (priority.max(own.priority), is_short && own.is_short);
-        (step.priority, step.is_short) = step.wired_inputs().fold((priority, is_short), with);
+            |(priority, guess): (Priority, Duration), own: &Step| (priority.max(own.priority), guess + own.guess);
+        (step.priority, step.guess) = step.wired_inputs().fold((priority, guess), with);
         step
     }
 
@@ -115,12 +116,7 @@ impl Step {
     }
 
     pub fn pool(&self) -> &PriorityPool {
-        let pools = &self.dataflow.node.pools;
-        match self.priority {
-            Priority::Scan if self.is_short => &pools.short_scans,
-            Priority::Bulk if self.dataflow.fills_cache => &pools.chores,
-            priority => pools.of(priority),
-        }
+        self.dataflow.node.pools.of(self.priority)
     }
 
     /// The pool for the table executor. It is slower than the term executor, so the same rows may get a lower priority.

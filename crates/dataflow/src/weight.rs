@@ -1,4 +1,6 @@
-//! How much of a node a stage will take, and so at which priority and in which line it runs.
+//! How much of a node a stage will take, and so at which priority it runs.
+
+use std::time::Duration;
 
 use algebra::{Plan, Selection, Source};
 
@@ -11,16 +13,19 @@ use crate::step::Executor;
 /// How many rows each executor gets through on one node in about ten milliseconds.
 const INTERACTIVE_TERMS: u64 = 500_000;
 const INTERACTIVE_TABLE_ROWS: u64 = 50_000;
-/// On one node.
-const SHORT_SCAN_TERMS: u64 = 2_000_000;
+/// For the gate, until it has measured the stage.
+const TERM_NS: u64 = 10;
+const TABLE_ROW_NS: u64 = 100;
 
 pub(crate) struct Weight {
     pub priority: Priority,
-    pub is_short: bool,
+    /// Of all of a node's cores.
+    pub guess: Duration,
 }
 
 pub(crate) fn weigh(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: &Dataflow) -> Weight {
     let nodes = dataflow.cluster.node_count().max(1) as u64;
+    let guess = |rows: u64, each_ns| Duration::from_nanos(rows.saturating_mul(each_ns) / dataflow.node.cores as u64);
     let is_sharded = |input: &Input| input.relation().is_some_and(|relation| !relation.is_replicated());
     let share = |input: &Input| input.rows() / if is_sharded(input) { nodes } else { 1 };
     if executor == Executor::Terms {
@@ -36,7 +41,7 @@ pub(crate) fn weigh(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: 
         let terms = if dataflow.is_light { 0 } else { inputs.iter().map(read).sum::<u64>() * times };
         return Weight {
             priority: if terms <= interactive_terms { Priority::Interactive } else { Priority::Scan },
-            is_short: terms <= dataflow.thresholds.shrink(SHORT_SCAN_TERMS),
+            guess: guess(terms, TERM_NS),
         };
     }
     let interactive_rows = dataflow.thresholds.shrink(INTERACTIVE_TABLE_ROWS);
@@ -58,5 +63,5 @@ pub(crate) fn weigh(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: 
     } else {
         Priority::Bulk
     };
-    Weight { priority, is_short: false }
+    Weight { priority, guess: guess(rows, TABLE_ROW_NS) }
 }

@@ -11,10 +11,10 @@ use governor::Meter;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::Priority;
 use crate::client::Waits;
 use crate::job::Job;
 use crate::restart::Restarts;
+use crate::{Place, Priority};
 
 /// The most that one stretch of time counts for in [`Account::within`].
 const STEP_MAX: Duration = Duration::from_secs(1);
@@ -31,8 +31,12 @@ pub struct Account {
     cpu_us: AtomicU64,
     /// How often it has claimed [`crate::OnTheSpot`].
     pub(crate) on_the_spot: AtomicU64,
-    /// In the place of [`crate::HEAD_START`].
-    pub(crate) head_start: OnceLock<Duration>,
+    pub(crate) opened: Instant,
+    /// In the `line`, with the time that it had used when it was given that.
+    pub(crate) place: Mutex<Option<(Place, Duration)>>,
+    /// Whether it has a place.
+    pub(crate) is_metered: AtomicBool,
+    pub(crate) metered_ns: AtomicU64,
     /// Held while it is stopped, so a statement that is committing never is, and one that was stopped never commits.
     phase: Mutex<Phase>,
     stop_reason: OnceLock<Error>,
@@ -79,7 +83,10 @@ impl Account {
             meter: Arc::default(),
             cpu_us: AtomicU64::new(0),
             on_the_spot: AtomicU64::new(0),
-            head_start: OnceLock::new(),
+            opened: Instant::now(),
+            place: Mutex::default(),
+            is_metered: AtomicBool::new(false),
+            metered_ns: AtomicU64::new(0),
             phase: Mutex::default(),
             stop_reason: OnceLock::new(),
             reword: OnceLock::new(),
@@ -283,7 +290,7 @@ impl Account {
 
     /// The highest priority at which it may still start to compute.
     pub(crate) fn ceiling(&self) -> Priority {
-        Priority::after(self.cpu_time())
+        if self.is_long() { Priority::Bulk } else { Priority::after(self.cpu_time()) }
     }
 
     pub(crate) fn stop_reason(&self) -> Option<&Error> {

@@ -5,8 +5,8 @@ use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -15,26 +15,28 @@ use futures::FutureExt;
 use governor::{Scope, Stopped};
 
 use crate::contain::{contain_panics, fail_on_panic, is_containing};
-use crate::{Account, Priority, pool};
+use crate::{Account, Priority, line, pool};
 
 thread_local! {
     static CURRENT: RefCell<Option<Arc<Job>>> = const { RefCell::new(None) };
 }
-
-/// For so much of a node's time, a statement's bulk work has the priority of a scan. A small write or refresh needs no more, and so
-/// is not held up by scans that leave no core idle.
-pub const HEAD_START: Duration = Duration::from_millis(300);
 
 pub(crate) struct Job {
     pub account: Arc<Account>,
     is_bulk: bool,
     scope: Scope,
     cpu_us: AtomicU64,
+    is_abandoned: AtomicBool,
 }
 
 impl Job {
     pub fn new(account: Arc<Account>, is_bulk: bool) -> Arc<Job> {
-        Arc::new(Job { scope: Scope::new(account.meter.clone()), account, is_bulk, cpu_us: AtomicU64::new(0) })
+        let scope = Scope::new(account.meter.clone());
+        Arc::new(Job { scope, account, is_bulk, cpu_us: AtomicU64::new(0), is_abandoned: AtomicBool::new(false) })
+    }
+
+    pub fn must_stop(&self) -> bool {
+        self.is_abandoned.load(Relaxed) || self.account.stop_reason().is_some()
     }
 
     pub fn current() -> Option<Arc<Job>> {
@@ -54,10 +56,12 @@ impl Job {
     /// The highest priority that it may still have. That goes by its own time and not its statement's, so a job that only
     /// coordinates others stays prompt. It holds locks and keeps timers on which other statements depend.
     pub fn ceiling(&self) -> Priority {
-        if self.is_bulk && !self.account.has_head_start() {
-            return Priority::Bulk;
+        let own = Priority::after(Duration::from_micros(self.cpu_us.load(Relaxed)));
+        match self.is_bulk {
+            true if self.account.is_upkeep() => own.max(Priority::Upkeep),
+            true => Priority::Bulk,
+            false => own,
         }
-        Priority::after(Duration::from_micros(self.cpu_us.load(Relaxed)))
     }
 
     /// The work's output, or the reason why it was stopped.
@@ -100,6 +104,7 @@ impl Job {
 
 /// Returns the job that was current before.
 fn make_current(job: Option<Arc<Job>>) -> Option<Arc<Job>> {
+    CURRENT.with_borrow(|before| line::meter(before.as_deref(), job.as_deref()));
     pool::show_to_watchdog(job.clone());
     CURRENT.replace(job)
 }
@@ -152,23 +157,13 @@ impl OnTheSpot {
 }
 
 impl Account {
-    /// Whether it has used less than its [`HEAD_START`].
-    pub fn has_head_start(&self) -> bool {
-        self.cpu_time() < *self.head_start.get().unwrap_or(&HEAD_START)
-    }
-
-    /// For work that is known to be bounded, and that many nodes wait for.
-    pub fn lengthen_head_start(&self, to: Duration) {
-        self.head_start.get_or_init(|| to);
-    }
-
     /// Starts a job on this account, at no lower priority than this. To be called within a Tokio runtime, whose timers and sockets the job will use.
     pub fn spawn<T: Send + 'static>(
         self: Arc<Self>,
         priority: Priority,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Spawned<T> {
-        let job = Job::new(self, priority == Priority::Bulk);
+        let job = Job::new(self, priority >= Priority::Upkeep);
         let priority = priority.min(Priority::Scan).max(job.ceiling());
         // The work's destructors run outside the job, and can panic too.
         let outcome = fail_on_panic(job.clone().run(work).map(Result::flatten));
@@ -204,6 +199,7 @@ impl<T> Future for Spawned<T> {
 
 impl<T> Drop for Spawned<T> {
     fn drop(&mut self) {
+        self.job.is_abandoned.store(true, Relaxed);
         self.job.scope.abandon();
     }
 }

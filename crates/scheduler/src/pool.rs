@@ -32,7 +32,7 @@ const STACK_BYTES: usize = 16 << 20;
 /// The longest that a task waits for one poll of another.
 pub(crate) const SHORT_POLL: Duration = Duration::from_millis(2);
 
-pub(crate) static POOLS: LazyLock<[Pool; 3]> = LazyLock::new(|| Priority::ALL.map(Pool::new));
+pub(crate) static POOLS: LazyLock<[Pool; 4]> = LazyLock::new(|| Priority::ALL.map(Pool::new));
 
 thread_local! {
     static WORKER: OnceCell<Arc<Worker>> = const { OnceCell::new() };
@@ -72,6 +72,10 @@ pub(crate) struct Worker {
     pub running: Mutex<Running>,
     /// See `shares`.
     pub owes_pause: AtomicBool,
+    /// See `line`.
+    pub is_suspended: AtomicBool,
+    /// Whether others are suspended for its sake.
+    pub has_core: AtomicBool,
     is_idle: AtomicBool,
 }
 
@@ -127,9 +131,9 @@ pub(crate) fn show_to_watchdog(job: Option<Arc<Job>>) {
     WORKER.with(|worker| worker.get().map(|worker| std::mem::replace(&mut worker.running.lock().job, job)));
 }
 
-/// Leaves the core to a lower priority, if this thread has been told to.
+/// Leaves the core to a lower priority or to more urgent work, if this thread has been told to.
 pub(crate) fn pause_if_owed() {
-    WORKER.with(|worker| worker.get().map(|worker| worker.pause_if_owed()));
+    WORKER.with(|worker| worker.get().inspect(|it| it.pause_if_owed()).map(|it| it.wait_while_suspended()));
 }
 
 impl Worker {
@@ -149,7 +153,7 @@ impl Pool {
         let cores = *CORES;
         let (threads_max, overruns_max) = match priority {
             Priority::Interactive => (cores + 15, cores + 31),
-            Priority::Scan | Priority::Bulk => (2 * cores + 6, cores + 15),
+            Priority::Scan | Priority::Upkeep | Priority::Bulk => (2 * cores + 6, cores + 15),
         };
         let short_polls_max = if priority == Priority::Interactive { cores } else { usize::MAX };
         Pool { priority, short_polls_max, threads_max, overruns_max, state: Mutex::default() }
@@ -241,6 +245,8 @@ impl Pool {
             polls: AtomicU64::new(0),
             running: Mutex::new(Running { job: None, priority: self.priority }),
             owes_pause: AtomicBool::new(false),
+            is_suspended: AtomicBool::new(false),
+            has_core: AtomicBool::new(false),
             is_idle: AtomicBool::new(false),
         });
         worker.thread.set_niceness(self.priority.niceness());
@@ -256,6 +262,7 @@ impl Pool {
             worker.pause_if_owed();
             let _runtime = runtime.enter();
             task.run();
+            worker.leave_line();
             memory::tidy();
             worker.polls.fetch_add(1, SeqCst);
         }

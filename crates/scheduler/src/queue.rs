@@ -1,8 +1,9 @@
 //! Permits, by which only so many jobs run at once.
 //!
-//! Two rules keep one statement from holding up the rest.
+//! Three rules keep one statement from holding up the rest.
 //!
-//! - **Statements take turns.** A statement's first waiting job joins the present round, its second the next round, and
+//! - **The more urgent go first,** if the queue has an order. A few may also *pass* the bound, since the jobs that they outrank leave them the cores.
+//! - **Statements of one rank take turns.** A statement's first waiting job joins the present round, its second the next round, and
 //!   so on. So a newcomer waits for one job of each other statement, and not for all their shards.
 //! - **A permit that has been used for a whole quantum is overdue.** It still counts against its own statement, but no
 //!   longer against others, whose jobs then share the cores with it. Jobs of the usual length never get that far, so they
@@ -17,13 +18,13 @@ use exact::{Code, Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::Account;
+use crate::{Account, Rank};
 
 /// How often in a quantum a queue with waiters looks for overdue permits.
 const LOOKS_A_QUANTUM: u32 = 4;
 const LOOK_EVERY_MAX: Duration = Duration::from_millis(100);
-/// How many more jobs than its bound a queue may run for newcomers' sake. One that has outlasted its head start, and a quantum
-/// by the clock, leaves its place to the next: starved, it could take minutes to become overdue.
+/// How many more jobs than its bound a queue may run for the sake of more urgent ones, and as many as its bound again for light ones. One that has
+/// passed a quantum ago by the clock leaves its place to the next: starved, it could take minutes to become overdue.
 const PASSING_MAX: usize = 2;
 /// A permit has mostly been spent waiting for a store after this long, if that is so many times what its statement has computed.
 const STORE_WAIT_MIN: Duration = Duration::from_secs(1);
@@ -38,6 +39,7 @@ struct Shared {
     running_max: usize,
     waiting_max: usize,
     quantum: Duration,
+    rank: fn(&Account) -> Rank,
     state: Mutex<State>,
     /// Held by the one waiter that looks for overdue permits on behalf of all.
     lookout: tokio::sync::Mutex<()>,
@@ -50,7 +52,6 @@ struct State {
     waiters: Vec<Waiter>,
     round: u64,
     permits_given: u64,
-    newcomers_pass: bool,
 }
 
 struct Holder {
@@ -85,13 +86,19 @@ struct Lease {
 impl Queue {
     /// `what` is the waiters' name in the error for too many.
     pub fn new(what: &'static str, running_max: usize, waiting_max: usize, quantum: Duration) -> Queue {
-        let state = Mutex::default();
-        Queue(Arc::new(Shared { what, running_max, waiting_max, quantum, state, lookout: Default::default() }))
+        Queue::ranking(what, running_max, waiting_max, quantum, |_| Rank::default())
     }
 
-    /// From now on, statements that have their [head start](crate::HEAD_START) may together run one job without waiting their turn.
-    pub fn let_newcomers_pass(&self) {
-        self.0.state.lock().newcomers_pass = true;
+    /// The same, with an order.
+    pub fn ranking(
+        what: &'static str,
+        running_max: usize,
+        waiting_max: usize,
+        quantum: Duration,
+        rank: fn(&Account) -> Rank,
+    ) -> Queue {
+        let state = Mutex::default();
+        Queue(Arc::new(Shared { what, running_max, waiting_max, quantum, rank, state, lookout: Default::default() }))
     }
 
     /// Waits for the [current](Account::current) statement's turn.
@@ -171,23 +178,27 @@ impl Queue {
         let (mut overdue, mut running): (Vec<_>, Vec<_>) =
             state.holders.iter().partition(|holder| holder.is_overdue(self.0.quantum));
         overdue.extend(running.extract_if(.., |holder| holder.has_waited_for_a_store()).take(self.0.running_max));
-        let free = self.0.running_max.saturating_sub(running.len());
         let own_overdue =
             |waiter: &Waiter| overdue.iter().filter(|holder| Arc::ptr_eq(&holder.account, &waiter.account)).count();
-        let in_turn = (free > 0).then(|| state.waiters.iter().position(|waiter| own_overdue(waiter) < free)).flatten();
-        let place = in_turn.or_else(|| state.next_to_pass().filter(|_| self.has_room_to_pass(&running)))?;
+        let Shared { running_max, quantum, rank, .. } = *self.0;
+        let ranks = Vec::from_iter(running.iter().map(|holder| rank(&holder.account)));
+        let in_place = running.iter().filter(|holder| !holder.has_passed || holder.since.elapsed() < quantum).count();
+        let may_run = |(place, waiter): (usize, &Waiter)| {
+            let own = rank(&waiter.account);
+            let ahead = ranks.iter().filter(|other| **other <= own).count();
+            let in_place_max = running_max + PASSING_MAX + if own.class == 0 { running_max } else { 0 };
+            (in_place < in_place_max && ahead + own_overdue(waiter) < running_max).then_some((own, place))
+        };
+        let is_full = ranks.iter().filter(|rank| **rank == Rank::default()).count() >= running_max;
+        let (_, place) = state.waiters.iter().take_while(|_| !is_full).enumerate().filter_map(may_run).min()?;
 
+        let has_passed = running.len() >= running_max;
         let waiter = state.waiters.remove(place);
-        if in_turn.is_some() {
+        if !has_passed {
             state.round = state.round.max(waiter.round);
         }
-        let permit = self.grant(&mut state, waiter.account.clone(), in_turn.is_none());
+        let permit = self.grant(&mut state, waiter.account.clone(), has_passed);
         Some((waiter, permit))
-    }
-
-    fn has_room_to_pass(&self, running: &[&Holder]) -> bool {
-        let in_place = running.iter().filter(|holder| !holder.has_passed || holder.since.elapsed() < self.0.quantum);
-        in_place.count() < self.0.running_max + PASSING_MAX && !running.iter().any(|it| it.account.has_head_start())
     }
 
     fn grant(&self, state: &mut State, account: Arc<Account>, has_passed: bool) -> Permit {
@@ -209,10 +220,6 @@ impl Queue {
 }
 
 impl State {
-    fn next_to_pass(&self) -> Option<usize> {
-        self.waiters.iter().position(|waiter| self.newcomers_pass && waiter.account.has_head_start())
-    }
-
     /// The place of a waiter that can share a permit of its statement's, and that permit's lease.
     fn next_to_share(&self) -> Option<(usize, Arc<Lease>)> {
         self.waiters.iter().enumerate().filter(|(_, waiter)| waiter.shares).find_map(|(place, waiter)| {

@@ -59,6 +59,11 @@ impl OsThread {
     }
 }
 
+/// The processor time that the calling thread has used.
+pub(crate) fn own_cpu_time() -> Duration {
+    nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)
+}
+
 #[cfg(not(target_os = "linux"))]
 impl OsThread {
     pub fn current() -> OsThread {

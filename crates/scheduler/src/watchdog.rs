@@ -14,7 +14,7 @@ use exact::{Code, Error};
 
 use crate::pool::{POOLS, Pool, SHORT_POLL, Worker};
 use crate::shares::{Shares, Usage};
-use crate::{Account, Priority, memory};
+use crate::{Account, Priority, line, memory};
 
 pub(crate) const TICK: Duration = Duration::from_millis(10);
 /// A thread overruns when one poll has lasted this long, whether it computes or is blocked.
@@ -51,7 +51,7 @@ struct Sample {
 type Samples = HashMap<*const Worker, Sample>;
 
 fn watch() {
-    let mut samples: [Samples; 3] = Default::default();
+    let mut samples: [Samples; 4] = Default::default();
     let mut shares = Shares::default();
     let mut last_tick = Instant::now();
     let mut last_work = last_tick;
@@ -64,6 +64,7 @@ fn watch() {
                 *samples = inspect(pool, samples, elapsed, &mut usage);
             }
             shares.settle(&usage, elapsed);
+            line::settle(&usage);
             memory::relieve();
             if has_work() {
                 last_work = last_tick;

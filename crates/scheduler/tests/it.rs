@@ -1,11 +1,11 @@
 //! Endless work beside short work. No test here measures time: each would hang if what it tests were broken.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use exact::{Code, Result};
 use futures::FutureExt;
 use futures::future::{join_all, select_all};
-use scheduler::{Account, Canceller, OnTheSpot, Priority, Queue, spawn};
+use scheduler::{Account, Canceller, OnTheSpot, Place, Priority, Queue, spawn};
 use tokio::sync::{mpsc, oneshot};
 
 const NEVER: Duration = Duration::from_secs(3600);
@@ -183,9 +183,8 @@ async fn statements_take_turns() {
 }
 
 #[tokio::test]
-async fn one_newcomer_at_a_time_passes_a_statement_that_has_used_its_head_start() {
-    let queue = Queue::new("tests", 1, 10, NEVER);
-    queue.let_newcomers_pass();
+async fn one_small_write_at_a_time_passes_a_capture() {
+    let queue = Queue::ranking("tests", 1, 10, NEVER, Account::rank_in_bulk);
     let hog = Account::current();
     let _running = hog.govern(queue.permit()).await.unwrap();
     assert!(queue.permit().now_or_never().is_none());
@@ -197,7 +196,7 @@ async fn one_newcomer_at_a_time_passes_a_statement_that_has_used_its_head_start(
 }
 
 #[tokio::test]
-async fn bulk_work_is_as_nice_as_a_scan_until_its_head_start_is_used() {
+async fn bulk_work_begins_as_upkeep() {
     let niceness = || {
         let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
         stat.rsplit_once(") ").unwrap().1.split(' ').nth(16).unwrap().parse::<i32>().unwrap()
@@ -208,7 +207,7 @@ async fn bulk_work_is_as_nice_as_a_scan_until_its_head_start_is_used() {
         while niceness() < 19 {}
         Ok(at_first)
     });
-    assert_eq!(at_first.await, of_a_scan);
+    assert_eq!(at_first.await, of_a_scan.map(|niceness| (niceness + 5).min(19)));
 }
 
 #[tokio::test]
@@ -233,14 +232,29 @@ async fn an_endless_job_keeps_out_only_its_own_statement() {
 
 #[tokio::test]
 async fn starved_jobs_that_have_passed_leave_their_places_to_newcomers() {
-    let queue = Queue::new("tests", 1, 10, Duration::from_millis(20));
-    queue.let_newcomers_pass();
+    let queue = Queue::ranking("tests", 1, 10, Duration::from_millis(20), Account::rank_in_bulk);
     let mut starved = vec![];
     for _ in 0..5 {
         let account = Account::current();
         starved.push(account.govern(queue.permit()).await.unwrap());
-        account.lengthen_head_start(Duration::ZERO);
+        account.line_up(Place { due: Instant::now(), price: Duration::ZERO, is_light: false, is_long: true });
     }
+}
+
+#[tokio::test]
+async fn permits_go_to_what_is_due_first_and_only_a_few_pass() {
+    let (queue, now) = (Queue::ranking("tests", 1, 10, NEVER, Account::rank_among_scans), Instant::now());
+    let permit = |due_s| {
+        let account = Account::current();
+        let due = now + Duration::from_secs(due_s);
+        account.line_up(Place { due, price: Duration::ZERO, is_light: false, is_long: false });
+        account.govern(queue.permit()).boxed()
+    };
+    let passing = [50, 40, 30].map(|due_s| permit(due_s).now_or_never().expect("it is the most urgent"));
+    let mut waiting = [60, 20, 10].map(permit);
+    assert!(waiting.iter_mut().all(|permit| permit.now_or_never().is_none()));
+    drop(passing);
+    assert_eq!(select_all(waiting).await.1, 2);
 }
 
 #[tokio::test]

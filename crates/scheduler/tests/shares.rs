@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use scheduler::{Account, HEAD_START, Priority};
+use scheduler::{Account, Place, Priority};
 
 #[tokio::test]
 async fn bulk_work_keeps_a_share_beside_scans_that_never_end() {
@@ -28,7 +28,8 @@ async fn bulk_work_keeps_a_share_beside_scans_that_never_end() {
         }
     };
     let (capture, _job) = start(Priority::Bulk);
-    until(&|| capture.cpu_time() > HEAD_START).await;
+    capture.line_up(Place { due: Instant::now(), price: Duration::ZERO, is_light: false, is_long: true });
+    until(&|| capture.cpu_time() > Duration::from_millis(300)).await;
     let scans = [Priority::Scan; 6].map(start);
     let scanned = || scans.iter().map(|(scan, _)| scan.cpu_time()).sum::<Duration>();
     until(&|| scanned() > Duration::from_millis(300)).await;

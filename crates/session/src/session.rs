@@ -437,7 +437,8 @@ impl Session {
                 let mut call = self.call(self.statement_settings(), arguments, notices);
                 // To refuse any other would waste what has been written.
                 if Writes::of(command) == Writes::Nothing && !self.state.has_changes() {
-                    let ticket = cluster::Ticket::new(&self.current_user.name, call.settings.queue_timeout());
+                    let ticket =
+                        cluster::Ticket::new(&self.current_user.name, &statement.text, call.settings.queue_timeout());
                     call.dataflow.cluster = call.dataflow.cluster.with_ticket(ticket);
                 }
                 // Whatever was committed just now, on this statement's account, was the work of earlier ones.

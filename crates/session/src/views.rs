@@ -21,6 +21,7 @@ use crate::purge::orphaned_captures;
 const LISTS_AWAITED_FOR: std::time::Duration = std::time::Duration::from_secs(2);
 
 const FRACTION: Type = Type::Decimal { precision: Some(3), scale: 2 };
+const FIGURE: Type = Type::Decimal { precision: Some(18), scale: 2 };
 
 type Columns = &'static [(&'static str, Type)];
 
@@ -59,6 +60,15 @@ const CACHED_LEVELS: Columns = &[
     ("merged", Type::Bool),
     ("nodes", Type::Int4),
     ("scenarios", Type::Int8),
+];
+const GATE: Columns = &[
+    ("user_name", Type::Text),
+    ("tier", Type::Int4),
+    ("load", FIGURE),
+    ("price_ms", FIGURE),
+    ("statements_a_second", FIGURE),
+    ("refusals_a_second", FIGURE),
+    ("booked", Type::Int8),
 ];
 const SCENARIOS: Columns = &[("name", Type::Text), ("owner", Type::Text), ("statements", Type::Text)];
 const PENDING: Columns = &[("kind", Type::Text), ("name", Type::Text)];
@@ -133,6 +143,7 @@ impl<'a> Views<'a> {
             "whatif.pending" => (PENDING, self.pending().await?),
             "whatif.unreadable" => (UNREADABLE, self.unreadable().await?),
             "whatif.nodes" => (NODES, self.nodes().await?),
+            "whatif.gate" => (GATE, self.gate().await),
             "whatif.health" => (HEALTH, vec![self.health().await?]),
             _ => return Ok(None),
         };
@@ -228,6 +239,18 @@ impl<'a> Views<'a> {
             levels.retain(|(level, _)| visible.iter().any(|entry| entry.table.name == level.capture));
         }
         Ok(levels.into_iter().map(row).collect())
+    }
+
+    async fn gate(&self) -> Vec<Vec<Value>> {
+        let row = |it: cluster::UserLoad| {
+            let figures = [it.load, it.price.as_secs_f64() * 1e3, it.statements_a_second, it.refusals_a_second];
+            let figures = figures.map(|figure| {
+                Value::Numeric(Numeric { digits: ((figure.min(1e12) * 100.0).round() as i64).into(), scale: 2 })
+            });
+            [text(&it.user), count(it.tier.into())].into_iter().chain(figures).chain([count(it.booked)]).collect()
+        };
+        let users = self.cluster.loads_by_user().await.into_iter();
+        users.filter(|it| self.user.reads_all() || *it.user == self.user.name).map(row).collect()
     }
 
     async fn scenarios(&self) -> Result<Vec<Vec<Value>>> {

@@ -4,8 +4,6 @@
 //! cancel does. It ends when its [`Attempt`] leaves the cache, so it keeps no version of a capture alive.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -19,9 +17,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 /// Lets the answer that showed the want reach its client first.
-const HEAD_START: Duration = Duration::from_millis(2);
-/// The longest that a scenario waits for what it could do without.
-const PATIENCE_MAX: Duration = Duration::from_millis(250);
+const AFTER_ANSWER: Duration = Duration::from_millis(2);
 /// Between the starts of two attempts at one chore.
 const REPEAT_AFTER: Duration = Duration::from_secs(5);
 /// For one attempt, with the wait for its turn.
@@ -37,15 +33,12 @@ pub(crate) struct Chore {
 
 /// A chore that a scenario would have gained from. It is begun only once that has its answer, so that one which is refused or stopped
 /// costs nothing later.
-pub(crate) struct Wanted {
-    chore: Chore,
-    since: Instant,
-}
+pub(crate) struct Wanted(Chore);
 
 impl Wanted {
-    /// Its scenario has been answered, and so has shown how long it takes without.
+    /// Its scenario has been answered.
     pub fn begin(self) {
-        self.chore.begin_after(HEAD_START, self.since.elapsed());
+        self.0.begin_after(AFTER_ANSWER);
     }
 
     /// Begins them all with the first of these rows, or at their end if there are none.
@@ -65,10 +58,6 @@ impl Wanted {
 /// The latest attempt at a chore.
 pub(crate) struct Attempt {
     began: Instant,
-    /// How long a scenario takes without it.
-    took: Duration,
-    /// When the latest such will have ended, from when it `began`.
-    busy_until_us: AtomicU64,
     ended: CancellationToken,
 }
 
@@ -79,16 +68,6 @@ impl Attempt {
 
     pub fn may_be_repeated(&self) -> bool {
         self.ended.is_cancelled() && self.began.elapsed() >= REPEAT_AFTER
-    }
-
-    /// Scenarios that come back to back wait, or they would starve the work that is to make them quick.
-    pub async fn wait_a_little(&self) {
-        let is_back_to_back =
-            self.began.elapsed() < Duration::from_micros(self.busy_until_us.load(Relaxed)) + self.took / 4;
-        if is_back_to_back {
-            _ = tokio::time::timeout(self.took.min(PATIENCE_MAX), self.ended.cancelled()).await;
-        }
-        self.busy_until_us.store((self.began.elapsed() + self.took).as_micros() as u64, Relaxed);
     }
 }
 
@@ -106,22 +85,22 @@ impl Chore {
         Chore { node: node.clone(), key, work: Box::new(|| work().boxed()), runtime: Handle::current() }
     }
 
-    pub fn wanted(self, since: Instant) -> Wanted {
-        Wanted { chore: self, since }
+    pub fn wanted(self) -> Wanted {
+        Wanted(self)
     }
 
     /// Begins an attempt unless one is under way, and gives what tells of its end.
     pub fn begin(self) -> CancellationToken {
-        self.begin_after(Duration::ZERO, Duration::ZERO)
+        self.begin_after(Duration::ZERO)
     }
 
-    fn begin_after(self, delay: Duration, took: Duration) -> CancellationToken {
+    fn begin_after(self, delay: Duration) -> CancellationToken {
         let Chore { node, key, work, runtime } = self;
         if let Some(attempt) = node.cache.get::<Attempt>(&key).filter(|attempt| attempt.is_under_way()) {
             return attempt.ended.clone();
         }
         let ended = CancellationToken::new();
-        let attempt = Attempt { began: Instant::now(), took, busy_until_us: 0.into(), ended: ended.clone() };
+        let attempt = Attempt { began: Instant::now(), ended: ended.clone() };
         node.cache.insert(key, Arc::new(attempt), 0);
         let ends = ended.clone().drop_guard();
         runtime.spawn(ended.clone().run_until_cancelled_owned(async move {

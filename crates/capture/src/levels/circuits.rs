@@ -8,7 +8,7 @@
 //! | once a scenario has had to do without one, or has found it worn | its coordinator | everywhere |
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use cluster::Segment;
 use dataflow::{Dataflow, Extent, Input, Inputs, Key, Open, StageRun, Unwired, Wired, Wiring};
@@ -38,7 +38,6 @@ pub(crate) struct Circuits {
     pub stages: Result<Vec<StageRun>, Unwired>,
     /// Absent unless it has a wiring.
     building: Option<Building>,
-    since: Instant,
 }
 
 /// All that it takes to build a wiring's circuits.
@@ -70,8 +69,8 @@ impl Levels<'_> {
         level: usize,
         valuation: &Valuation<'_>,
     ) -> Result<(Circuits, Option<(algebra::Plan, Inputs)>)> {
-        let (dataflow, since) = (&call.dataflow, Instant::now());
-        let unwired = |reason, building| Ok((Circuits { stages: Err(reason), building, since }, None));
+        let dataflow = &call.dataflow;
+        let unwired = |reason, building| Ok((Circuits { stages: Err(reason), building }, None));
         let Some(snapshot) = &self.found.snapshot else { return unwired(Unwired::Needless, None) };
         let (open, edits) = (open(snapshot.id(), self.polynomials(), level, &|id| self.input(id)), valuation.edits());
         let wiring = match dataflow.wiring(&open, &edits)? {
@@ -92,7 +91,7 @@ impl Levels<'_> {
         }
         match dataflow.run_wired(wiring, inputs, edits).await? {
             Ok(Wired { plan, inputs, stages }) => {
-                Ok((Circuits { stages: Ok(stages), building: Some(building), since }, Some((plan, inputs))))
+                Ok((Circuits { stages: Ok(stages), building: Some(building) }, Some((plan, inputs))))
             }
             Err(reason) => unwired(reason, Some(building)),
         }
@@ -140,7 +139,7 @@ impl Circuits {
         let (node, key) = (building.dataflow.node.clone(), building.wiring.key);
         node.cache.remove::<Awaited>(&key);
         let is_due = node.cache.get::<Attempt>(&key).is_none_or(|attempt| attempt.may_be_repeated());
-        is_due.then(|| Chore::new(&node, key, || async move { building.build().await }).wanted(self.since))
+        is_due.then(|| Chore::new(&node, key, || async move { building.build().await }).wanted())
     }
 }
 

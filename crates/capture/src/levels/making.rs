@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use algebra::{Source, Statistics};
 use cluster::Segment;
 use dataflow::{Dataflow, Effort, Input, Key, Output};
 use exact::{Code, Error, Result};
 use fallback::Fallback;
-use futures::future::OptionFuture;
+use futures::FutureExt;
 use provenance::{CostContext, Footprint, TermQuery, TermSink, Want};
 use tables::{Found, Upkeep, from_cluster};
 
@@ -24,6 +24,8 @@ const SENT_BYTES_MAX: usize = 256 << 10;
 const DECODED_TIMES: usize = 4;
 /// A core makes a level from so many terms in about a twentieth of a second.
 const TERMS_A_SECOND_OF_LIFE: u64 = 150_000;
+/// So a flood of shapes leaves no work behind.
+const TURN_AWAITED_FOR: Duration = Duration::from_secs(20);
 
 /// A level to be made.
 #[derive(Clone)]
@@ -35,8 +37,8 @@ pub(super) struct Order {
     pub live: Footprint,
     pub context: CostContext,
     pub want: Want,
-    /// Whether it is given up if the line for long passes is full. The next scenario of its shape orders it again.
-    pub gives_way: bool,
+    /// Whether a long pass needs the gate's leave. Without that it is given up, and the next scenario of its shape orders it again.
+    pub is_booked: bool,
 }
 
 impl Order {
@@ -79,7 +81,7 @@ impl Order {
     async fn fulfil(&self, effort: Effort) -> Result<()> {
         let Order { dataflow: Dataflow { node, .. }, found, key, .. } = self;
         let began = Instant::now();
-        match Fallback::Uncached.unless_needed(self.make(effort).await).map(Option::flatten) {
+        match Fallback::Uncached.unless_needed(self.make_in_turn(effort).await).map(Option::flatten) {
             Ok(Some((level, bytes))) => {
                 tracing::debug!(terms = level.listed.terms, bytes, took = ?began.elapsed(), "cached a level");
                 node.cache.insert(*key, Arc::new(level), bytes);
@@ -106,22 +108,35 @@ impl Order {
         Ok(())
     }
 
+    fn at_hand(&self) -> Result<Levels<'_>> {
+        let Order { dataflow, found, manifest, live, .. } = self;
+        let capture = Capture::of(&found.entry)?.expect("it is a capture");
+        let cached = smallest_covering(&dataflow.node.cache, *manifest, &capture.polynomials.content, live, true);
+        Ok(Levels { found, capture, cached, own: None, pending: None })
+    }
+
+    async fn make_in_turn(&self, effort: Effort) -> Result<Option<(CachedLevel, usize)>> {
+        let (Dataflow { cluster, node, .. }, making) = (&self.dataflow, self.make(effort).boxed());
+        if effort == Effort::Fetch || !self.at_hand()?.polynomials().needs_shards(&self.live) {
+            return making.await;
+        }
+        if !self.is_booked {
+            let _turn = node.cache.long_pass.lock().await;
+            return making.await;
+        }
+        let turns = async { (node.cache.long_pass.lock().await, cluster.book_fill().await) };
+        match tokio::time::timeout(TURN_AWAITED_FOR, turns).await {
+            Ok((_own_turn, Some(turn))) => turn.hold_during(making).await,
+            _ => Err(Error::new(Code::NOT_MADE, "the cluster has no time for it")),
+        }
+    }
+
     /// The level and the memory that it holds, unless it is not worth having.
     async fn make(&self, effort: Effort) -> Result<Option<(CachedLevel, usize)>> {
-        let Order { dataflow, found, manifest, live, context, .. } = self;
-        let cache = &dataflow.node.cache;
-        let capture = Capture::of(&found.entry)?.expect("it is a capture");
-        let at_hand = || {
-            let cached = smallest_covering(cache, *manifest, &capture.polynomials.content, live, true);
-            Levels { found, capture, cached, own: None, pending: None }
-        };
-        let is_long = effort == Effort::Make && at_hand().polynomials().needs_shards(live);
-        let is_full = |_| Error::new(Code::NOT_MADE, "too many levels are waiting to be made");
-        let _place =
-            (is_long && self.gives_way).then(|| cache.line_for_long_pass.try_acquire()).transpose().map_err(is_full)?;
-        let _turn = OptionFuture::from(is_long.then(|| cache.long_pass.lock())).await;
+        let Order { dataflow, found, live, context, .. } = self;
         // Whoever had the turn may have made a smaller one.
-        let finer = at_hand();
+        let (cache, finer) = (&dataflow.node.cache, self.at_hand()?);
+        let capture = finer.capture;
         let mut sink = CacheSink { order: self, finer: &finer, effort, made: BTreeMap::new() };
         let Some(polynomials) =
             finer.polynomials().with_level(live, self.want, &capture.declaration, *context, &mut sink).await?

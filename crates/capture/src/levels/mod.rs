@@ -4,8 +4,8 @@
 //! scenario's footprint, from the smallest level at hand that covers it.
 //!
 //! ```text
-//! first of its shape    reads the level at hand; once it has its answer, the new level is begun at the lowest priority
-//! while that is made    reads the level at hand too; one that leaves the node no pause first waits a little
+//! first of its shape    reads the level at hand; once it has its answer, the new level is booked, and made as bulk work
+//! while that is made    reads the level at hand too
 //! later ones            read the new level, or know at once that it was not worth making
 //! first on another node  fetches it from its owners
 //! refused or stopped     orders nothing
@@ -25,7 +25,6 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use algebra::Source;
 use cluster::Segment;
@@ -75,8 +74,8 @@ pub(crate) struct Levels<'a> {
     capture: &'a Capture,
     cached: Option<Arc<CachedLevel>>,
     own: Option<Own>,
-    /// For its own, if it lacks that, and since when.
-    pending: Option<(Box<Order>, Instant)>,
+    /// For its own, if it lacks that.
+    pending: Option<Box<Order>>,
 }
 
 /// Why a scenario does not read a level for just its footprint.
@@ -125,19 +124,19 @@ pub(crate) async fn for_scenario<'a>(
             live: needed.clone(),
             context,
             want: Want::default(),
-            gives_way: mode != LevelCache::Wait,
+            is_booked: mode != LevelCache::Wait,
         };
         let may_be_elsewhere = call.dataflow.cluster.node_count() > 1 && committed.needs_shards(&needed);
         match (mode, cache.get::<Attempt>(&key)) {
             (LevelCache::Wait, _) if !order.is_refused() => order.chore().begin().cancelled().await,
             _ if order.is_fleeting() => lack = Own::Fleeting,
-            (_, Some(attempt)) if !attempt.may_be_repeated() => attempt.wait_a_little().boxed().await,
+            (_, Some(attempt)) if !attempt.may_be_repeated() => {}
             _ => {
                 if may_be_elsewhere && !is_refused() {
                     order.clone().try_to_fetch().boxed().await;
                 }
                 let is_missing = cache.get::<CachedLevel>(&key).is_none();
-                levels.pending = is_missing.then(|| (Box::new(order), Instant::now()));
+                levels.pending = is_missing.then(|| Box::new(order));
             }
         }
         own = cache.get(&key);
@@ -206,9 +205,8 @@ impl Levels<'_> {
 
     /// The making of the scenario's own level, if it lacks that. `want` is what that could do for it.
     pub fn wanted(&mut self, want: Want) -> Option<Wanted> {
-        let (order, since) = self.pending.take()?;
-        let order = Order { want, ..*order };
-        (!order.is_refused()).then(|| order.chore().wanted(since))
+        let order = Order { want, ..*self.pending.take()? };
+        (!order.is_refused()).then(|| order.chore().wanted())
     }
 
     pub fn standing(&self) -> Standing {

@@ -12,7 +12,6 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::backlog::Report;
 use super::receipt::Partial;
 use super::task::AnyTask;
 use crate::catalog::view::View;
@@ -21,10 +20,10 @@ use crate::placement::GroupId;
 use crate::replication::repair::Repair;
 use crate::statement::StatementId;
 use crate::transport::latency::LatencyClass;
-use crate::transport::message::{GatherId, Receipt, Reply, Request, Role, TaskRequest, TaskResult, Turnout};
+use crate::transport::message::{Cost, GatherId, Receipt, Reply, Request, Role, TaskRequest, TaskResult};
 use crate::transport::peers::Peers;
 use crate::transport::tree::{CANDIDATES_MAX, DIRECT_NODES_MAX, is_large};
-use crate::{Error, NodeId, Result, Shard};
+use crate::{Error, NodeId, Result, Shard, Turn};
 
 /// Less than this behind its siblings, a request is not worth repeating.
 const LAG_FLOOR: Duration = Duration::from_millis(25);
@@ -64,7 +63,10 @@ impl Role {
 pub(super) struct Gather<'a> {
     pub peers: &'a Arc<Peers>,
     pub admission: &'a Admission,
-    pub turnout: Option<Turnout>,
+    /// With when this node got it.
+    pub turn: Option<(Turn, Instant)>,
+    /// Whether a request without siblings is known to be quick.
+    pub is_light: bool,
     pub view: View,
     pub task: Arc<dyn AnyTask>,
     pub encoded: OnceLock<Result<Bytes>>,
@@ -92,8 +94,6 @@ struct History {
     passed_over: Vec<NodeId>,
     /// Those of them that fell silent, each with a handle that lives while its request is out.
     silent: Vec<(NodeId, Weak<()>)>,
-    /// The holders that have given them back, with their lateness. Asked again, they may not.
-    late: BTreeMap<NodeId, Duration>,
     /// How many races they are inside of.
     races: usize,
     /// When to give up, set at the first sign of trouble.
@@ -121,16 +121,6 @@ impl History {
         }
     }
 
-    /// What a request to this node tells its door.
-    fn turnout(&self, turnout: Turnout, node: NodeId, role: Role) -> Turnout {
-        Turnout {
-            adds_to_line: turnout.adds_to_line && self.late.is_empty(),
-            refusable_after: turnout.refusable_after.filter(|_| self.tried.is_empty() && !self.desperate),
-            usual_lateness: turnout.usual_lateness.filter(|_| role != Role::Anyhow && !self.late.contains_key(&node)),
-            ..turnout
-        }
-    }
-
     /// Returns when requests that began then, in another's place, have taken longer than that one was given.
     async fn overdue(&self, began: Instant) {
         if !(1..CANDIDATES_MAX).contains(&self.tried.len()) {
@@ -141,7 +131,7 @@ impl History {
 }
 
 /// Held while a request runs. Only hedged requests wait for one.
-type Turn<'a> = Option<tokio::sync::MutexGuard<'a, ()>>;
+type HedgedTurn<'a> = Option<tokio::sync::MutexGuard<'a, ()>>;
 
 /// Decides whether this node runs shards that it is asked to.
 pub(super) struct Admission {
@@ -156,7 +146,7 @@ impl Admission {
     }
 
     /// `None` if the request is declined.
-    pub async fn accept(&self, role: Role, shards: &[Shard]) -> Option<Turn<'_>> {
+    pub async fn accept(&self, role: Role, shards: &[Shard]) -> Option<HedgedTurn<'_>> {
         if matches!(role, Role::IfReady | Role::Hedged) && !self.repair.has_all_of(shards) {
             return None;
         }
@@ -173,7 +163,6 @@ enum Miss {
     /// The task has waited in vain for something unreachable. The trouble may be in that node's own links.
     Stranded(Error),
     Anywhere(Error),
-    Late(Duration),
 }
 
 impl Gather<'_> {
@@ -195,7 +184,7 @@ impl Gather<'_> {
             let began = Instant::now();
             let lag = Lag::default();
             let requests = self.route(shards, &history)?;
-            let are_first_tries = history.tried.is_empty() && history.late.is_empty() && !history.desperate;
+            let are_first_tries = history.tried.is_empty() && !history.desperate;
             self.peers.budget.earn(if are_first_tries { requests.len() } else { 0 });
             let attempt = |((node, role), shards)| {
                 self.attempt(node, role, shards, History { lag: lag.clone(), ..history.clone() })
@@ -204,8 +193,7 @@ impl Gather<'_> {
                 requests.into_iter().map(attempt).map(FutureExt::left_future).collect();
             let half = attempts.len() / 2;
             // A request without siblings can be seen to lag only if it is known to be light.
-            let is_lone_and_light =
-                attempts.len() == 1 && are_first_tries && self.turnout.is_some_and(|turnout| turnout.lane == 0);
+            let is_lone_and_light = attempts.len() == 1 && are_first_tries && self.is_light;
             let mut lag_at = is_lone_and_light.then(|| began + self.asks.lags_after(LAG_FLOOR * 2));
             let mut whole = Partial::default();
             loop {
@@ -220,8 +208,7 @@ impl Gather<'_> {
                     Ok(Some(part)) => {
                         let part = part?;
                         whole.receipts.extend(part.receipts);
-                        whole.busiest = Report::longer(whole.busiest, part.busiest);
-                        whole.is_hedged |= part.is_hedged;
+                        whole.cost = whole.cost.with(part.cost);
                         // What combining left as many as before must not be combined again and again.
                         let is_few = part.outputs.len() < OUTPUTS_HELD_MAX;
                         whole.outputs.extend(part.outputs);
@@ -289,20 +276,12 @@ impl Gather<'_> {
                 };
                 let neighbour =
                     neighbours.into_iter().filter(untried).filter(|&node| self.peers.suspicion(map, node) == 0).take(1);
-                // A third holder would have to read its terms from the disk, which takes longer than most lines.
-                let is_warm = |node| {
-                    holders
-                        .iter()
-                        .filter(|&&holder| self.peers.suspicion(map, holder) == 0)
-                        .take(2)
-                        .any(|it| *it == node)
-                };
                 let holder = holders
                     .iter()
                     .copied()
                     .filter(untried)
                     .chain(neighbour)
-                    .min_by_key(|&node| (self.peers.suspicion(map, node), !is_warm(node), history.late.get(&node)))
+                    .min_by_key(|&node| self.peers.suspicion(map, node))
                     .filter(|&node| !self.is_relay || self.peers.suspicion(map, node) == 0);
                 // With the other holders silent, one that has yet to fetch its copies must not decline.
                 let is_silent = |node: &NodeId| self.peers.suspicion(map, *node) > 0;
@@ -326,18 +305,8 @@ impl Gather<'_> {
         let suspects = history.tried.iter().filter(|&&tried| self.peers.suspicion(&self.view.map, tried) > 0);
         let suspects =
             suspects.map(|&suspect| self.view.map.address(suspect).into()).chain(self.suspects.clone()).collect();
-        let turnout = self.turnout.map(|turnout| history.turnout(turnout, node, role));
-        let is_raced = OnceLock::new();
-        let mut request = pin!(UNREACHABLE_TIMEOUT.scope(self.timeout(&history), async {
-            let mut turnout = turnout;
-            loop {
-                match (self.send(node, role, &shards, Vec::clone(&suspects), turnout).await, &mut turnout) {
-                    // A node that wakes is late, and may have the only copy left.
-                    (Err(Miss::Late(_)), Some(turnout)) if is_raced.get().is_some() => turnout.usual_lateness = None,
-                    (answer, _) => return answer,
-                }
-            }
-        }));
+        let mut request =
+            pin!(UNREACHABLE_TIMEOUT.scope(self.timeout(&history), self.send(node, role, &shards, suspects)));
         let hedged = async {
             history.lag.wait().await;
             if !self.peers.budget.allows_hedge() {
@@ -360,7 +329,7 @@ impl Gather<'_> {
                 Err(miss) => Some(miss),
             },
             () = self.time_to_race(node) => None,
-            Ok(part) = hedged => return Ok(Partial { is_hedged: true, ..part }),
+            Ok(part) = hedged => return Ok(part),
         };
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
@@ -370,12 +339,7 @@ impl Gather<'_> {
                 self.replace(node, &shards, History { given_up_by: Some(role), ..history }, error).await
             }
             Some(Miss::Stranded(error)) => self.ask_other_holders(node, &shards, &history, error).await,
-            Some(Miss::Late(_)) if history.hedged => Err(self.unreachable(shards[0])),
-            Some(Miss::Late(lateness)) => self.divert(node, lateness, &shards, history).await,
-            None => {
-                is_raced.get_or_init(|| ());
-                self.race(node, request, &shards, self.without(node, &history)).await
-            }
+            None => self.race(node, request, &shards, self.without(node, &history)).await,
         }
     }
 
@@ -423,21 +387,6 @@ impl Gather<'_> {
     fn without(&self, node: NodeId, history: &History) -> History {
         let deadline = history.deadline.or(Some(Instant::now() + self.patience()));
         History { tried: [&history.tried[..], &[node]].concat(), deadline, ..history.clone() }
-    }
-
-    /// Covers the shards that a node has given back. Each goes to the less late of its first two holders.
-    async fn divert(
-        &self,
-        node: NodeId,
-        lateness: Duration,
-        shards: &[Shard],
-        mut history: History,
-    ) -> Result<Partial> {
-        history.late.insert(node, lateness);
-        if !self.peers.budget.allows_diversion() {
-            return Box::pin(self.attempt(node, Role::IfReady, shards.to_vec(), history)).await;
-        }
-        self.cover(shards, history).await
     }
 
     /// Covers the shards of a node that has failed them.
@@ -521,7 +470,7 @@ impl Gather<'_> {
         tokio::select! {
             biased;
             answer = request => answer.map_err(|miss| match miss {
-                Miss::Here(_) | Miss::Beyond(_) | Miss::Late(_) => error,
+                Miss::Here(_) | Miss::Beyond(_) => error,
                 Miss::Stranded(error) | Miss::Anywhere(error) => error,
             }),
             () = self.lasting_silence(node) => Err(error),
@@ -545,14 +494,7 @@ impl Gather<'_> {
         Err(error)
     }
 
-    async fn send(
-        &self,
-        node: NodeId,
-        role: Role,
-        shards: &[Shard],
-        suspects: Vec<String>,
-        turnout: Option<Turnout>,
-    ) -> Result<Partial, Miss> {
+    async fn send(&self, node: NodeId, role: Role, shards: &[Shard], suspects: Vec<String>) -> Result<Partial, Miss> {
         let address = self.view.map.address(node);
         let blame = |error| match error {
             Error::Io(_) | Error::DiskFull(_) => Miss::Here(error),
@@ -561,17 +503,12 @@ impl Gather<'_> {
         };
         let miss = |reply| match reply {
             Reply::Failed(error) => blame(error),
-            Reply::Late(lateness) => Miss::Late(lateness),
             Reply::Declined if role.gathers() => Miss::Beyond(Reply::Declined.into_error(address)),
             other => Miss::Here(other.into_error(address)),
         };
         if Some(node) == self.view.me && self.retained_for.is_none() {
-            if let Some(objection) = turnout.and_then(|turnout| self.peers.door.objection(&turnout)) {
-                return Err(miss(objection));
-            }
             let _turn = self.admission.accept(role, shards).await.ok_or_else(|| miss(Reply::Declined))?;
-            // The door sees this node's own line as it is.
-            return self.run_here(shards).await.map(|part| Partial { busiest: None, ..part }).map_err(blame);
+            return self.run_here(shards, role).await.map_err(blame);
         }
         let whole = || self.encoded.get_or_init(|| self.task.encode_any()).clone();
         let task = self.task.encode_any_for(shards).unwrap_or_else(whole).map_err(Miss::Anywhere)?;
@@ -585,25 +522,32 @@ impl Gather<'_> {
             statement: StatementId::current(),
             suspects,
             caller: self.peers.context.settings.address.clone(),
-            turnout,
+            turn: self.turn_now(),
         };
         match self.peers.call(address, Request::Run(request)).await.map_err(Miss::Here)? {
-            Reply::Ran(TaskResult { receipts, outputs, busiest, is_hedged }) => {
+            Reply::Ran(TaskResult { receipts, outputs, cost }) => {
                 let outputs = outputs.into_iter().map(|output| self.task.decode_any_output(output));
                 let outputs = outputs.collect::<Result<_>>().map_err(Miss::Anywhere)?;
-                Ok(Partial { receipts, outputs, busiest: busiest.map(Report::received), is_hedged })
+                Ok(Partial { receipts, outputs, cost })
             }
             other => Err(miss(other)),
         }
     }
 
-    pub(super) async fn run_here(&self, shards: &[Shard]) -> Result<Partial> {
+    fn turn_now(&self) -> Option<Turn> {
+        let (turn, since) = self.turn.clone()?;
+        Some(Turn { due_in: turn.due_in.saturating_sub(since.elapsed()), ..turn })
+    }
+
+    pub(super) async fn run_here(&self, shards: &[Shard], role: Role) -> Result<Partial> {
         fail::fail_point!("gather::task", |_| std::process::abort());
-        let gauge = self.turnout.map(|turnout| self.peers.door.gauge(turnout.lane)).unwrap_or_default();
-        let outputs = gauge.measure(self.task.run_any(shards)).await?;
+        let turn = self.turn_now();
+        let overheard = turn.as_ref().filter(|_| role != Role::Hedged).and_then(|turn| self.peers.overhear(turn));
+        let (outputs, cost) = self.task.run_any(shards, turn.as_ref()).await?;
+        overheard.into_iter().for_each(|booked| booked.settle(None, cost));
         let node = self.view.me.unwrap_or_default();
         let receipts = shards.iter().map(|&shard| Receipt { shard, node }).collect();
-        Ok(Partial { receipts, outputs, busiest: gauge.report(), is_hedged: false })
+        Ok(Partial { receipts, outputs, cost: Cost { sum: cost, most: cost } })
     }
 
     fn unreachable(&self, shard: Shard) -> Error {

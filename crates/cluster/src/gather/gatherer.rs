@@ -1,25 +1,30 @@
 //! The two ends of a gather: starting one, and serving a request of one.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::Instant;
 
-use super::backlog::Report;
 use super::cover::{Admission, Gather};
-use super::door::Ticket;
 use super::receipt::Complete;
 use super::retention::Retention;
 use super::task::{Handler, Task, typed};
 use crate::catalog::lease::CatalogClient;
 use crate::context::{Context, UNREACHABLE_TIMEOUT};
+use crate::gate::desk::Reach;
 use crate::replication::repair::Repair;
 use crate::statement::StatementId;
 use crate::transport::latency::LatencyClass;
-use crate::transport::message::{GatherId, Reply, Role, TaskRequest, TaskResult, Turnout};
+use crate::transport::message::{GatherId, Reply, Role, TaskRequest, TaskResult};
 use crate::transport::peers::Peers;
 use crate::transport::tree::branches;
-use crate::{Error, Result, Shard};
+use crate::{Error, Result, Shard, Ticket};
+
+/// Light work for fewer than one in so many shards is not booked, since most nodes have no part in it.
+const BOOKED_FROM_ONE_IN: usize = 4;
+/// What its messages take a holder, for any request.
+const REQUEST_COST: Duration = Duration::from_micros(500);
 
 /// Coordinates gathers, and serves those of other nodes.
 pub(crate) struct Gatherer {
@@ -63,7 +68,7 @@ impl Gatherer {
         self.gather_with(None, task, shards, latency).await
     }
 
-    /// The same, if the door lets the statement in.
+    /// The same, if the gate lets the statement in.
     pub async fn gather_for<T: Task>(
         self: &Arc<Self>,
         ticket: &Ticket,
@@ -71,29 +76,33 @@ impl Gatherer {
         shards: &[Shard],
         latency: LatencyClass,
     ) -> Result<Complete<T::Output>> {
-        let mut turnout = None;
-        if let Some(lane) = task.lane() {
-            let is_new = self.peers.door.approach(lane, ticket).boxed().await;
-            let is_of_all = shards.len() == self.catalog.view().map.shard_count() as usize;
-            let entered = self.peers.door.enter(lane, ticket, is_new, is_of_all)?;
-            let usual_lateness = entered.usual_lateness.filter(|_| !task.needs_first_holder());
-            turnout = Some(Turnout { usual_lateness, ..entered });
-        }
         if latency == LatencyClass::Batch {
             ticket.let_in();
         }
-        self.gather_with(turnout, task, shards, latency).await
+        self.gather_with(Some(ticket), task, shards, latency).await
     }
 
     async fn gather_with<T: Task>(
         self: &Arc<Self>,
-        turnout: Option<Turnout>,
+        ticket: Option<&Ticket>,
         task: Arc<T>,
         shards: &[Shard],
         latency: LatencyClass,
     ) -> Result<Complete<T::Output>> {
+        let (guess, is_light) = (ticket.and_then(|_| task.guess()), task.is_light());
+        let (nodes, shard_count) = {
+            let map = self.catalog.view().map;
+            (map.members.len() as u32, map.shard_count())
+        };
+        let is_wide = shards.len() > 1 && shards.len() * BOOKED_FROM_ONE_IN >= shard_count as usize;
+        let booked = match ticket.zip(guess).filter(|_| !is_light || (is_wide && nodes > 1)) {
+            Some((ticket, guess)) => {
+                let guess = guess * shards.len() as u32 / shard_count;
+                Some(self.peers.book(ticket, guess, Reach::Cluster).boxed().await?)
+            }
+            None => None,
+        };
         let view = self.catalog.view();
-        let (lane, is_of_all) = (task.lane(), shards.len() == view.map.shard_count() as usize);
         let branches = branches(&view.map, latency);
         let asks = match &branches[..] {
             [only] if only.len() == 1 => Role::IfReady,
@@ -105,7 +114,8 @@ impl Gatherer {
         let gather = Gather {
             peers: &self.peers,
             admission: &self.admission,
-            turnout,
+            turn: booked.as_ref().map(|booked| (booked.turn.clone(), Instant::now())),
+            is_light: is_light && guess.is_some(),
             view,
             task,
             encoded: OnceLock::new(),
@@ -120,12 +130,15 @@ impl Gatherer {
         let part = tokio::select! {
             biased;
             part = gather.all(shards) => part?,
-            error = gather.is_stuck.wait().then(|_| self.peers.cut_off()), if turnout.is_some() => return Err(error),
+            error = gather.is_stuck.wait().then(|_| self.peers.cut_off()), if guess.is_some() => return Err(error),
         };
-        if let Some(lane) = lane {
-            self.peers.door.learn(lane, part.busiest, is_of_all && !part.is_hedged);
+        let outputs = part.outputs.into_iter().map(typed::<T>).collect();
+        let complete = Complete::check(shards, &part.receipts, outputs)?;
+        if let Some(booked) = booked {
+            let holders = if is_wide { complete.node_count() } else { nodes as usize };
+            booked.settle(ticket, part.cost.of_one_among(holders) + REQUEST_COST * u32::from(is_wide && nodes > 1));
         }
-        Complete::check(shards, &part.receipts, part.outputs.into_iter().map(typed::<T>).collect())
+        Ok(complete)
     }
 
     /// Does this node's part in a gather.
@@ -158,12 +171,6 @@ impl Gatherer {
             self.peers.suspect(address);
         }
         let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
-        request.turnout.iter().filter(|_| role == Role::IfReady).for_each(|turnout| self.peers.door.hear(turnout));
-        if let Some(objection) =
-            request.turnout.filter(|_| !role.gathers()).and_then(|it| self.peers.door.objection(&it))
-        {
-            return Ok(objection);
-        }
         let Some(_turn) = self.admission.accept(role, &request.shards).await else { return Ok(Reply::Declined) };
         let retained_for = request.retained_for.filter(|_| !role.gathers()).map(|id| (id, request.shards.clone()));
         let work = self.clone().run_hosted(handler.clone(), request);
@@ -185,13 +192,14 @@ impl Gatherer {
     }
 
     async fn run(self: Arc<Self>, handler: Arc<dyn Handler>, request: TaskRequest) -> Result<TaskResult> {
-        let TaskRequest { task, shards, latency, role, retained_for, suspects, turnout, .. } = request;
-        let encoded = OnceLock::from(Ok(task.clone()));
+        let TaskRequest { task, shards, latency, role, retained_for, suspects, turn, .. } = request;
+        let (encoded, turn) = (OnceLock::from(Ok(task.clone())), turn.map(|turn| (turn, Instant::now())));
         let task = handler.decode(task).await?;
         let gather = Gather {
             peers: &self.peers,
             admission: &self.admission,
-            turnout: turnout.map(|turnout| self.peers.door.pass_on(turnout)),
+            turn,
+            is_light: task.is_any_light() && latency == LatencyClass::Interactive,
             view: self.catalog.view(),
             task,
             encoded,
@@ -203,15 +211,9 @@ impl Gatherer {
             is_relay: role.gathers(),
             is_stuck: Default::default(),
         };
-        let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards).await? };
+        let part = if role.gathers() { gather.all(&shards).await? } else { gather.run_here(&shards, role).await? };
         let part = gather.combine(part).await?;
         let outputs = part.outputs.into_iter().map(|output| gather.task.encode_any_output(output));
-        let busiest = part.busiest.map(Report::to_send);
-        Ok(TaskResult {
-            receipts: part.receipts,
-            outputs: outputs.collect::<Result<_>>()?,
-            busiest,
-            is_hedged: part.is_hedged,
-        })
+        Ok(TaskResult { receipts: part.receipts, outputs: outputs.collect::<Result<_>>()?, cost: part.cost })
     }
 }

@@ -15,9 +15,6 @@
 //! A relay that cannot reach some shard declines, and its caller then asks those below it directly. A holder that
 //! cannot reach what its task reads is followed by the other holders, whose links may be better.
 //!
-//! Machines differ in speed, and a slow one that got its full share would fall ever further behind. So a holder whose line is late
-//! gives a request back at once, and each shard goes to the less late of its first two holders (see `door`).
-//!
 //! While an analyst waits, the same is done for a node that merely lags behind its siblings, but with *hedged*
 //! requests. A node runs only one of those at a time, so under overload, when many lag, they add next to nothing.
 //! Two nodes may be in trouble, so a request in another's place can lag too. Hedges and races come out of one budget
@@ -26,9 +23,7 @@
 //! That is exact by construction, and the receipts are checked at the end all the same. Everything is
 //! one tree of futures, so dropping its root cancels the work on every node (see also `retention`).
 
-mod backlog;
 mod cover;
-pub(crate) mod door;
 pub(crate) mod gatherer;
 pub(crate) mod receipt;
 mod retention;

@@ -1,10 +1,10 @@
 //! Proof that an answer is whole.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use super::backlog::Report;
 use super::task::AnyOutput;
-use crate::transport::message::Receipt;
+use crate::transport::message::{Cost, Receipt};
 use crate::{Error, Result, Shard};
 
 /// Outputs, which may have been combined, with the receipts of the shards that went into them.
@@ -12,10 +12,18 @@ use crate::{Error, Result, Shard};
 pub(crate) struct Partial {
     pub receipts: Vec<Receipt>,
     pub outputs: Vec<AnyOutput>,
-    /// The longest line among the nodes that made them.
-    pub busiest: Option<Report>,
-    /// Whether a node was not waited for, whose line may be longer.
-    pub is_hedged: bool,
+    pub cost: Cost,
+}
+
+impl Cost {
+    pub fn with(self, other: Cost) -> Cost {
+        Cost { sum: self.sum + other.sum, most: self.most.max(other.most) }
+    }
+
+    /// That of the slowest holder, within reason: among a thousand there is always one that was held up.
+    pub fn of_one_among(self, holders: usize) -> Duration {
+        self.most.min(self.sum * 2 / holders.max(1) as u32)
+    }
 }
 
 /// Outputs whose receipts cover every shard that was asked exactly once.

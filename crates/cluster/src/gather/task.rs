@@ -2,14 +2,13 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 
-use super::door::Lane;
-use crate::StatementId;
-use crate::{Result, Shard};
+use crate::{Result, Shard, StatementId, Turn};
 
 /// Work to do once for each of some shards.
 ///
@@ -29,13 +28,13 @@ pub trait Task: Send + Sync + 'static {
         None
     }
 
-    /// The line that it waits in, if a statement may be refused for that line's length.
-    fn lane(&self) -> Option<Lane> {
+    /// How long it will take a holder, if someone is waiting for it. It is then booked.
+    fn guess(&self) -> Option<Duration> {
         None
     }
 
-    /// Whether it reads what only the holder that is asked first has in memory. That one does not give it back when it is late.
-    fn needs_first_holder(&self) -> bool {
+    /// Whether it is known to take no time to speak of. That is booked only if it takes many nodes.
+    fn is_light(&self) -> bool {
         false
     }
 
@@ -45,6 +44,11 @@ pub trait Task: Send + Sync + 'static {
     /// Runs all of one node's shards. A task that gains from doing them in one go may return fewer outputs.
     async fn run_all(&self, shards: &[Shard]) -> Result<Vec<Self::Output>> {
         try_join_all(shards.iter().map(|&shard| self.run(shard))).await
+    }
+
+    /// The same for booked work, which is to wait for its turn. Also tells how long it would have taken with the node to itself.
+    async fn run_in_turn(&self, shards: &[Shard], _turn: &Turn) -> Result<(Vec<Self::Output>, Duration)> {
+        Ok((self.run_all(shards).await?, Duration::ZERO))
     }
 
     /// May merge outputs, before they are sent up the tree. The coordinator calls it only for long work.
@@ -80,7 +84,8 @@ pub(crate) type AnyOutput = Box<dyn Any + Send>;
 pub trait AnyTask: Send + Sync {
     fn encode_any(&self) -> Result<Bytes>;
     fn encode_any_for(&self, shards: &[Shard]) -> Option<Result<Bytes>>;
-    async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>>;
+    fn is_any_light(&self) -> bool;
+    async fn run_any(&self, shards: &[Shard], turn: Option<&Turn>) -> Result<(Vec<AnyOutput>, Duration)>;
     async fn combine_any(&self, outputs: Vec<AnyOutput>) -> Result<Vec<AnyOutput>>;
     fn encode_any_output(&self, output: AnyOutput) -> Result<Bytes>;
     fn decode_any_output(&self, output: Bytes) -> Result<AnyOutput>;
@@ -104,8 +109,16 @@ impl<T: Task> AnyTask for T {
         self.encode_for(shards)
     }
 
-    async fn run_any(&self, shards: &[Shard]) -> Result<Vec<AnyOutput>> {
-        Ok(untyped::<T>(self.run_all(shards).await?))
+    fn is_any_light(&self) -> bool {
+        self.is_light()
+    }
+
+    async fn run_any(&self, shards: &[Shard], turn: Option<&Turn>) -> Result<(Vec<AnyOutput>, Duration)> {
+        let (outputs, cost) = match turn {
+            Some(turn) => self.run_in_turn(shards, turn).await?,
+            None => (self.run_all(shards).await?, Duration::ZERO),
+        };
+        Ok((untyped::<T>(outputs), cost))
     }
 
     async fn combine_any(&self, outputs: Vec<AnyOutput>) -> Result<Vec<AnyOutput>> {

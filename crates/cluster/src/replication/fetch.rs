@@ -50,14 +50,14 @@ struct Download {
     memory: Aligned,
     /// The sources that have said that they lack it.
     declined: BTreeSet<String>,
-    /// Whether its chunks wait while scenarios are late, here or at the source.
-    gives_way: bool,
+    /// Its chunks are then paced, here and at the source.
+    is_repair: bool,
 }
 
 impl Download {
     fn of(segment: Segment) -> Download {
         let memory = Aligned::with_capacity(0);
-        Download { segment, offset: 0, receiver: None, memory, declined: BTreeSet::new(), gives_way: false }
+        Download { segment, offset: 0, receiver: None, memory, declined: BTreeSet::new(), is_repair: false }
     }
 }
 
@@ -74,7 +74,7 @@ pub(crate) struct Fetcher {
     /// See [`Fetcher::offer`].
     offered: Mutex<BTreeMap<Segment, Weak<Bytes>>>,
     bulk_chunks: Semaphore,
-    chunks_giving_way: Semaphore,
+    repair_chunks: Semaphore,
     /// See [`Fetcher::keep_no_more`].
     keeps_no_more: AtomicBool,
 }
@@ -97,7 +97,7 @@ impl Fetcher {
             locks: Mutex::default(),
             offered: Mutex::default(),
             bulk_chunks: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
-            chunks_giving_way: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
+            repair_chunks: Semaphore::new(BULK_CHUNKS_IN_FLIGHT),
             keeps_no_more: AtomicBool::default(),
         })
     }
@@ -151,12 +151,12 @@ impl Fetcher {
         content
     }
 
-    pub async fn read_chunk(&self, segment: Segment, offset: u64, gives_way: bool) -> Result<Reply> {
+    pub async fn read_chunk(&self, segment: Segment, offset: u64, is_repair: bool) -> Result<Reply> {
         if let Some(content) = self.offered.lock().get(&segment).and_then(Weak::upgrade) {
             let [start, end] = [offset, offset.saturating_add(CHUNK_BYTES)].map(|at| at.min(segment.bytes()) as usize);
             return Ok(Reply::Chunk(content.slice(start..end)));
         }
-        OptionFuture::from(gives_way.then(|| self.peers.door.give_way())).await;
+        OptionFuture::from(is_repair.then(|| self.peers.desk.pace_repair())).await;
         let chunk = self.context.pulse.watch(segment, self.disk.read_range(segment, offset, CHUNK_BYTES)).await?;
         Ok(chunk.map_or(Reply::Declined, Reply::Chunk))
     }
@@ -205,7 +205,7 @@ impl Fetcher {
 
     /// The same for repair, which nobody waits for.
     pub async fn restore(&self, segment: Segment) -> Result<()> {
-        self.keep(Download { gives_way: true, ..Download::of(segment) }, Vec::new(), Duration::ZERO).await
+        self.keep(Download { is_repair: true, ..Download::of(segment) }, Vec::new(), Duration::ZERO).await
     }
 
     async fn keep(&self, mut download: Download, hints: Vec<String>, wait: Duration) -> Result<()> {
@@ -297,15 +297,15 @@ impl Fetcher {
     async fn pull(&self, download: &mut Download, sources: &[String], ping_timeout: Duration) -> Result<bool> {
         let segment = download.segment;
         let is_bulk = segment.place() != Place::Replicated && segment.bytes() > CHUNK_BYTES;
-        let is_repair = is_bulk && download.gives_way;
+        let may_wait = is_bulk && download.is_repair;
         for source in sources {
             let offsets = (download.offset..segment.bytes()).step_by(CHUNK_BYTES as usize);
             let ask = |offset| async move {
-                let gives_way = is_repair && !self.is_awaited(segment);
-                let turns = if gives_way { &self.chunks_giving_way } else { &self.bulk_chunks };
+                let is_repair = may_wait && !self.is_awaited(segment);
+                let turns = if is_repair { &self.repair_chunks } else { &self.bulk_chunks };
                 let _turn = OptionFuture::from(is_bulk.then(|| turns.acquire())).await;
-                OptionFuture::from(gives_way.then(|| self.peers.door.give_way())).await;
-                self.peers.ask(source, Request::Read { segment, offset, gives_way }, ping_timeout).await
+                OptionFuture::from(is_repair.then(|| self.peers.desk.pace_repair())).await;
+                self.peers.ask(source, Request::Read { segment, offset, is_repair }, ping_timeout).await
             };
             let mut chunks = futures::stream::iter(offsets).map(ask).buffered(CHUNKS_IN_FLIGHT);
             while let Some(Ok(reply)) = chunks.next().await {

@@ -94,7 +94,7 @@ impl Inventory<'_> {
         for address in self.holders_first(&segment) {
             let mut content = Vec::new();
             for offset in (0..segment.bytes()).step_by(CHUNK_BYTES as usize) {
-                match self.ask(&address, Request::Read { segment, offset, gives_way: false }, ANSWERED_WITHIN).await {
+                match self.ask(&address, Request::Read { segment, offset, is_repair: false }, ANSWERED_WITHIN).await {
                     Some(Reply::Chunk(chunk)) => content.extend_from_slice(&chunk),
                     _ => break,
                 }

@@ -16,7 +16,7 @@ use crate::encoding::{decode, encode};
 use crate::node::Node;
 use crate::{
     AnyTask, Change, Decision, Error, Handler, LatencyClass, Names, Place, Result, Segment, Shard, Snapshot, Staged,
-    Task, WriteId,
+    Task, Turn, WriteId,
 };
 
 /// The first only grows. The second is replaced and dropped.
@@ -184,10 +184,8 @@ pub enum Job {
     Read(Segment),
     /// Takes so many seconds for each shard.
     Toil(Vec<u64>),
-    /// Takes a node's one core for a while.
-    Scan,
-    /// The same, of what only first holders have.
-    ScanOfPieces,
+    /// Takes the core of a node of the slower half for so many milliseconds a shard.
+    Scan(u64),
     /// Reads each shard's segments. The replicated ones are needed even to decode it, as a stage's manifests are.
     Consult(Vec<Segment>),
 }
@@ -206,12 +204,13 @@ impl Task for Work {
         Ok(encode(&self.job))
     }
 
-    fn needs_first_holder(&self) -> bool {
-        matches!(self.job, Job::ScanOfPieces)
+    fn guess(&self) -> Option<Duration> {
+        matches!(self.job, Job::Scan(_)).then_some(Duration::from_millis(150))
     }
 
-    fn lane(&self) -> Option<crate::Lane> {
-        matches!(self.job, Job::Scan | Job::ScanOfPieces).then_some(0)
+    async fn run_in_turn(&self, shards: &[Shard], turn: &Turn) -> Result<(Vec<Output>, Duration)> {
+        let Job::Scan(ms) = self.job else { unreachable!("only a scan is booked") };
+        Ok((Vec::new(), super::cores::scan(&self.node, turn, ms * shards.len() as u64).await))
     }
 
     async fn run(&self, shard: Shard) -> Result<Output> {
@@ -223,7 +222,7 @@ impl Task for Work {
                     .push(self.node.replicator.stage_bytes(write, Place::Shard(shard), encode(&number)).await?);
             }
             Job::Toil(ref seconds) => super::gathering::toil(&self.node, shard, seconds[shard as usize]).await,
-            Job::Scan | Job::ScanOfPieces => super::shedding::scan(&self.node).await,
+            Job::Scan(_) => unreachable!("a scan is booked"),
             Job::Consult(ref segments) => consult(&self.node, segments, Place::Shard(shard)).await?,
             Job::Read(id) => {
                 let (snapshot, mut numbers) =

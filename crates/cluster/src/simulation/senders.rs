@@ -121,7 +121,7 @@ async fn while_the_catalog_is_away_a_new_sender_is_served_and_waits_only_once() 
     world.cut_from_catalog(&[4]);
     let segment = world.segments_on(4).pop_first().unwrap();
     for _ in 0..20 {
-        let reply = ask(&node(&world, 4), &sender, Request::Read { segment, offset: 0, gives_way: false }).await;
+        let reply = ask(&node(&world, 4), &sender, Request::Read { segment, offset: 0, is_repair: false }).await;
         assert!(matches!(reply, Some(Reply::Chunk(_))), "{reply:?}");
     }
     assert!(began.elapsed() < Duration::from_millis(400), "{:?}", began.elapsed());

@@ -1,7 +1,5 @@
 //! More scans than the nodes can do, and a node that cannot do any.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,37 +9,20 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::client::{Job, Work, all_shards};
+use super::cores::{SLOW, take_core};
 use super::world::World;
 use crate::node::Node;
 use crate::{Error, LatencyClass, Place, Result, Ticket};
 
-thread_local! {
-    static CORES: RefCell<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>> = RefCell::default();
-    /// The machines that are four times slower than the slower half.
-    static SLOW: RefCell<Vec<String>> = RefCell::default();
-}
-
 /// Each of six nodes has one shard, and the slower half can do so many a second.
-const CAPACITY: u64 = 20;
-const IN_TIME: Duration = Duration::from_secs(2);
-
-async fn take_core(address: &str) -> impl Drop + use<> {
-    CORES.with_borrow_mut(|cores| cores.entry(address.into()).or_default().clone()).lock_owned().await
-}
-
-pub async fn scan(node: &Node) {
-    let address = &node.context.settings.address;
-    let _core = take_core(address).await;
-    let usual_ms = if address.as_str() < "3" { 500 } else { 1000 };
-    let ms = if SLOW.with_borrow(|slow| slow.contains(address)) { 4000 } else { usual_ms };
-    sleep(Duration::from_millis(ms / CAPACITY)).await;
-}
+pub const CAPACITY: u64 = 20;
+pub const IN_TIME: Duration = Duration::from_secs(2);
 
 async fn start() -> Arc<World> {
     start_with(6).await
 }
 
-async fn start_with(nodes: usize) -> Arc<World> {
+pub async fn start_with(nodes: usize) -> Arc<World> {
     let world = World::found_with(SeedableRng::seed_from_u64(0), nodes, false).await;
     sleep(Duration::from_secs(5)).await;
     assert!(traffic(&world, "ada", 0..6, 5, 2).await.iter().all(Result::is_ok));
@@ -49,8 +30,12 @@ async fn start_with(nodes: usize) -> Arc<World> {
 }
 
 async fn ask(node: Arc<Node>, user: &str) -> Result<Duration> {
-    let (began, ticket) = (Instant::now(), Ticket::new(user, Duration::from_secs(1)));
-    let work = Arc::new(Work { node: node.clone(), job: Job::Scan });
+    ask_for(node, user, 1000 / CAPACITY).await
+}
+
+pub async fn ask_for(node: Arc<Node>, user: &str, ms: u64) -> Result<Duration> {
+    let (began, ticket) = (Instant::now(), Ticket::new(user, &format!("scan_{ms}"), Duration::from_secs(1)));
+    let work = Arc::new(Work { node: node.clone(), job: Job::Scan(ms) });
     node.gatherer.gather_for(&ticket, work, &all_shards(&node), LatencyClass::Interactive).await?;
     Ok(began.elapsed())
 }
@@ -115,12 +100,12 @@ async fn overload_is_refused_though_each_coordinator_is_seldom_asked() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repair_gives_way_to_late_scans_but_goes_on() {
+async fn repair_keeps_to_its_share_beside_late_scans_but_goes_on() {
     let world = start().await;
     let node = world.serving(0).unwrap();
     let write = node.committer.begin("large", Bytes::new()).await.unwrap();
     let restore = async |byte| {
-        let staged = node.replicator.stage_bytes(write.id(), Place::Shard(0), vec![byte; 8 << 20].into()).await;
+        let staged = node.replicator.stage_bytes(write.id(), Place::Shard(0), vec![byte; 48 << 20].into()).await;
         let (segment, map) = (staged.unwrap().segment(), node.catalog.view().map);
         let others = (1..6).rev().map(|other| world.serving(other).unwrap());
         let mut others = others.filter(|other| !map.holders(0).contains(&other.catalog.view().me.unwrap()));
@@ -167,7 +152,7 @@ async fn a_node_that_is_cut_off_says_so_quickly() {
     world.cuts.lock().extend((1..6).flat_map(|other| [(0, other), (other, 0)]));
     world.cut_from_catalog(&[0]);
     // It would wait for the segments that it lacks.
-    let _core = take_core("0").await;
+    let _core = take_core("0");
     for seconds_max in [4, 2] {
         let began = Instant::now();
         assert!(matches!(ask(node.clone(), "ada").await, Err(Error::CutOff(_))));
@@ -185,9 +170,9 @@ async fn a_late_holder_keeps_the_work_that_no_other_can_do() {
     SLOW.set(vec!["5".into()]);
     let mut asked = JoinSet::new();
     for _ in 0..100 {
-        let (node, ticket) = (node.clone(), Ticket::new("ada", Duration::ZERO));
+        let (node, ticket) = (node.clone(), Ticket::new("ada", "scan", Duration::ZERO));
         asked.spawn(async move {
-            let work = Arc::new(Work { node: node.clone(), job: Job::ScanOfPieces });
+            let work = Arc::new(Work { node: node.clone(), job: Job::Scan(1000 / CAPACITY) });
             node.gatherer
                 .gather_for(&ticket, work, &all_shards(&node), LatencyClass::Unhedged)
                 .await

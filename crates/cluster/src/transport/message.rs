@@ -13,6 +13,7 @@ use crate::catalog::notice::{Confirmation, Notice};
 use crate::catalog::record::Revision;
 use crate::control::links::Wellness;
 use crate::disk::CHUNK_BYTES;
+use crate::gate::{GateCall, Ruling, Turn};
 use crate::replication::tree::relist::{Relisted, Relisting};
 use crate::replication::tree::vouch::Claim;
 use crate::statement::StatementId;
@@ -83,8 +84,8 @@ pub(crate) enum Request {
     Read {
         segment: Segment,
         offset: u64,
-        /// Whether it is for repair, which analysts go before.
-        gives_way: bool,
+        /// Repair is paced.
+        is_repair: bool,
     },
     /// Tell with `Held` which of these segments are synced and intact here. With `map`, say so only
     /// while the map has that stamp.
@@ -128,6 +129,8 @@ pub(crate) enum Request {
     CatchUp(Revision),
     /// An operator vouches that the disk of the retired node at this address is erased.
     Erased(String),
+    /// Answer with a `Ruling`. One that is repeated only holds a place in line for a moment.
+    Gate(GateCall),
 }
 
 impl Request {
@@ -135,7 +138,7 @@ impl Request {
     pub fn is_small(&self) -> bool {
         match self {
             Request::Keep { segment, .. } | Request::Read { segment, .. } => segment.bytes() <= CHUNK_BYTES,
-            other => matches!(other, Request::ScratchWrites | Request::SharedHealth),
+            other => matches!(other, Request::ScratchWrites | Request::SharedHealth | Request::Gate(_)),
         }
     }
 
@@ -171,8 +174,7 @@ pub(crate) enum Reply {
     Answer(Bytes),
     ScratchWrites(BTreeSet<WriteId>),
     Faults(BTreeSet<Fault>),
-    /// The node's line is so much later than others' that another holder should run the task.
-    Late(Duration),
+    Ruling(Ruling),
     Wellness(Wellness),
 }
 
@@ -212,36 +214,7 @@ pub(crate) struct TaskRequest {
     pub suspects: Vec<String>,
     /// The address of the node that asks.
     pub caller: String,
-    pub turnout: Option<Turnout>,
-}
-
-/// What a gather that has been let in tells every node's door.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Turnout {
-    pub lane: u8,
-    /// A digest of the name.
-    pub user: u64,
-    pub patience: Duration,
-    /// Whether it is its statement's first, and of all shards, and so sure to lengthen the longest line.
-    pub adds_to_line: bool,
-    /// The longest line that its coordinator knew of, without it.
-    pub busiest: Option<Backlog>,
-    /// How long its statement has waited, if a holder may still refuse it.
-    pub refusable_after: Option<Duration>,
-    /// The least lateness among the nodes that have passed it on, if a holder that is far later may give it back.
-    pub usual_lateness: Option<Duration>,
-}
-
-/// The line of requests at some node.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Backlog {
-    pub wait: Duration,
-    /// What each statement adds to that.
-    pub pace: Duration,
-    /// Whether more than a few statements were counted in it.
-    pub is_long: bool,
-    /// Of the measurement that this goes back to.
-    pub age: Duration,
+    pub turn: Option<Turn>,
 }
 
 /// The answer to an [`TaskRequest`]: outputs, with the receipts of the shards that went into them.
@@ -249,8 +222,14 @@ pub(crate) struct Backlog {
 pub(crate) struct TaskResult {
     pub receipts: Vec<Receipt>,
     pub outputs: Vec<Bytes>,
-    pub busiest: Option<Backlog>,
-    pub is_hedged: bool,
+    pub cost: Cost,
+}
+
+/// What booked work has taken its holders.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Cost {
+    pub sum: Duration,
+    pub most: Duration,
 }
 
 /// What a node is to do with the shards of an [`TaskRequest`].

@@ -21,7 +21,7 @@ use super::latency::{PingTimeout, listen_for};
 use super::message::{Envelope, Network, Reply, Request, Responder, Sender};
 use crate::catalog::lease::CatalogClient;
 use crate::context::Context;
-use crate::gather::door::Door;
+use crate::gate::desk::Desk;
 use crate::placement::Map;
 use crate::retry::Budget;
 use crate::{Error, NodeId, Result};
@@ -33,11 +33,10 @@ const LOOK_AT_MAP_EVERY: Duration = Duration::from_secs(1);
 /// Calls other nodes, and remembers which have stopped answering.
 pub(crate) struct Peers {
     pub context: Arc<Context>,
-    pub(super) catalog: Arc<CatalogClient>,
+    pub catalog: Arc<CatalogClient>,
     /// For all requests to other nodes that repeat one.
     pub budget: Budget,
-    /// Knows how busy this node and the others are.
-    pub door: Door,
+    pub desk: Desk,
     pub(super) isolation: Isolation,
     network: Arc<dyn Network>,
     /// Answers the calls that this node makes to itself.
@@ -65,7 +64,7 @@ impl Peers {
             context: context.clone(),
             catalog: catalog.clone(),
             budget: Budget::default(),
-            door: Door::default(),
+            desk: Desk::default(),
             isolation: Isolation::default(),
             network,
             local,

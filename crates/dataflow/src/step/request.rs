@@ -56,7 +56,6 @@ impl Step {
             inputs: inputs.collect::<Result<_>>()?,
             executor: self.executor,
             priority: self.priority,
-            is_short: self.is_short,
             thresholds: self.dataflow.thresholds,
             zones: self.plan.zone_rules(zones),
             portion: self.portion.clone(),
@@ -72,7 +71,6 @@ pub(crate) struct StepRequest {
     inputs: Vec<(Source, Sent)>,
     executor: Executor,
     pub priority: Priority,
-    is_short: bool,
     thresholds: Thresholds,
     /// As the sender has them.
     zones: ZoneRules,
@@ -143,7 +141,7 @@ impl StepRequest {
             };
             inputs.insert(source, input);
         }
-        let StepRequest { plan, executor, priority, is_short, thresholds, portion, wire, .. } = self;
+        let StepRequest { plan, executor, priority, thresholds, portion, wire, .. } = self;
         let fills_cache = dataflow.fills_cache || wire.as_ref().is_some_and(|wire| wire.builds());
         let step = Step {
             dataflow: Dataflow { thresholds, fills_cache, ..dataflow.clone() },
@@ -151,7 +149,7 @@ impl StepRequest {
             inputs: Arc::new(inputs),
             executor,
             priority,
-            is_short,
+            guess: Default::default(),
             is_parallel: false,
             portion,
             versions: vec![],

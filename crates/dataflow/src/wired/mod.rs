@@ -355,7 +355,7 @@ impl Wiring {
                 let task = Arc::new(ShardTask::new(step, combine.clone(), Source::Stage(number), false));
                 task.gather(&dataflow.shards()).await.map(|(output, nodes)| (output.rows, nodes))?
             }
-            _ => (dataflow.past_door(step.pool(), step.collect(&self.shards_of_once(&dataflow))).await?.0, 1),
+            _ => (step.in_line(step.collect(&self.shards_of_once(&dataflow))).await?.0, 1),
         };
         Ok((Input::Rows(Arc::new(rows)), nodes))
     }

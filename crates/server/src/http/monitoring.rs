@@ -71,6 +71,7 @@ pub async fn metrics(
     if let Ok(time) = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID) {
         metrics::gauge!("process_cpu_seconds_total").set(Duration::from(time));
     }
+    metrics::gauge!("whatif_booked_load").set(server.engine.cluster().load());
     metrics::gauge!("whatif_allocated_bytes").set(governor::allocated_bytes() as f64);
     if let Some(bytes) = resident_bytes() {
         metrics::gauge!("process_resident_memory_bytes").set(bytes);

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use algebra::{Distribution, Plan, Source, Thresholds, optimize};
 use cluster::{AnyTask, Shard};
@@ -22,8 +21,6 @@ use super::stack::{Stack, terms_max};
 
 /// A source that has lost more than one row in so many is not followed in each shard, only for each to give up.
 const REMOVED_ONE_IN: u64 = 3;
-/// A changed customer costs his node a few scans of one shard, and the whole refresh must not wait for that node to fall idle.
-const HEAD_START: Duration = Duration::from_secs(3);
 
 /// Brings one view up to date in some shards.
 #[derive(Clone, Serialize, Deserialize)]
@@ -171,7 +168,6 @@ impl Job for Patching {
     }
 
     async fn run(&self, dataflow: &Dataflow, shard: Shard) -> Result<Patched> {
-        scheduler::Account::current().lengthen_head_start(HEAD_START);
         let terms = self.terms.only_shard(&dataflow.cluster, shard).await?;
         let sources = self.sources_in(dataflow, shard).await?;
         let mut editor = Editor::new(dataflow, &self.query, &sources).of(&terms).for_one_shard();

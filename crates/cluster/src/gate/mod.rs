@@ -1,0 +1,132 @@
+//! Booking work before it runs, so that what is let in is answered in time and the rest is refused at once.
+//!
+//! Work on all shards takes as long as the line at its slowest holder, and every holder gets the same work. So one node can keep that
+//! line for all: the *gate*. A coordinator asks it before each such gather, and gets a [`Turn`] or a refusal. The turn travels with the
+//! requests, and each holder serves by when it is due. A holder never refuses, and tells what the work has cost it.
+//!
+//! ```text
+//! coordinator ── book ──▶ gate        what would this cost, who is ahead of it, and how much does its user ask?
+//!             ── run, with the turn ──▶ every holder
+//!             ── release, with the cost ──▶ gate
+//! ```
+//!
+//! | File | Has |
+//! |---|---|
+//! | `ticket` | what a statement brings to the gate |
+//! | `ledger` | the rules, as a state machine without a clock or a network |
+//! | `demand`, `prices` | what it knows of users, and of the shapes of work |
+//! | `fills` | the rules for work that only fills the cache |
+//! | `desk` | how a node finds the gate, and does without it |
+//!
+//! **Every node has a ledger,** and enters the turns that pass through it. So any can take the gate's place at once, and a scan that
+//! involves only one node is booked there. Nothing is stored, and no answer depends on any of it: two gates at once only let in too much.
+
+mod demand;
+pub(crate) mod desk;
+mod fills;
+mod ledger;
+mod prices;
+pub(crate) mod ticket;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The coordinator's incarnation, and a count.
+pub(crate) type BookingId = (u64, u64);
+
+/// Work that costs about the same each time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Shape {
+    /// A digest of the statement without its values.
+    pub statement: u64,
+    /// The logarithm of the guess, which tells a statement's stages apart, and the levels that they may read.
+    pub size: u8,
+}
+
+/// How work is served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// Ahead of all scans.
+    Light,
+    /// By when it is due.
+    Scan,
+    /// Beside the line, as bulk work.
+    Long,
+}
+
+/// A place in every holder's line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    pub(crate) id: BookingId,
+    pub(crate) user: Arc<str>,
+    pub(crate) shape: Shape,
+    /// Whether the price is more than a guess.
+    pub(crate) is_measured: bool,
+    /// Whether it is its statement's first.
+    pub(crate) is_first: bool,
+    /// How long it is expected to take all of a holder's cores.
+    pub price: Duration,
+    pub class: Class,
+    pub due_in: Duration,
+}
+
+/// Asks for a [`Turn`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Bid {
+    pub id: BookingId,
+    pub user: Arc<str>,
+    pub shape: Shape,
+    /// The price, unless the shape has been measured.
+    pub guess: Duration,
+    /// Absent if the statement would rather wait.
+    pub patience: Option<Duration>,
+    /// Since the statement began.
+    pub age: Duration,
+    /// What its earlier gathers have cost.
+    pub spent: Duration,
+    /// The highest price at which one of those was let in.
+    pub admitted: Option<Duration>,
+}
+
+/// What is said to the gate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum GateCall {
+    Book(Bid),
+    /// Asks to fill the cache for the sake of this statement's shape, or to go on with that.
+    Fill(BookingId, u64),
+    /// The work is over. If it was done, this was its cost.
+    Release(BookingId, Option<(Shape, Duration)>),
+    Report,
+}
+
+/// What the gate replies.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Ruling {
+    Booked(Turn),
+    Granted,
+    /// The gate cannot tell yet.
+    Later,
+    Refused {
+        wait: Duration,
+        retry_after: Duration,
+    },
+    Report(Vec<UserLoad>),
+}
+
+/// What the gate knows of one user. The rates are those of the last seconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UserLoad {
+    pub user: Arc<str>,
+    /// Those of a lower tier go first.
+    pub tier: u8,
+    pub statements_a_second: f64,
+    pub refusals_a_second: f64,
+    /// The share of the cluster's time that the user asks for, whether it is refused or not.
+    pub load: f64,
+    /// The mean for a statement.
+    pub price: Duration,
+    /// How many gathers are under way.
+    pub booked: u64,
+}

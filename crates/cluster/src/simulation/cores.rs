@@ -1,0 +1,61 @@
+//! Each node's one core, which serves by turns as the scheduler does.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use crate::node::Node;
+use crate::{Class, Turn};
+
+type Rank = (u8, Instant, (u64, u64), u64);
+type Line = Arc<watch::Sender<BTreeSet<Rank>>>;
+
+thread_local! {
+    static LINES: RefCell<BTreeMap<String, Line>> = RefCell::default();
+    static ARRIVALS: Cell<u64> = const { Cell::new(0) };
+    /// The machines that are four times slower than the slower half.
+    pub static SLOW: RefCell<Vec<String>> = RefCell::default();
+}
+
+/// In a line until it is dropped.
+struct Stay(Line, Rank);
+
+impl Drop for Stay {
+    fn drop(&mut self) {
+        self.0.send_modify(|line| _ = line.remove(&self.1));
+    }
+}
+
+fn join(address: &str, class: Class, due: Instant, id: (u64, u64)) -> Stay {
+    let line = LINES.with_borrow_mut(|lines| lines.entry(address.into()).or_default().clone());
+    let rank = (class as u8, due, id, ARRIVALS.replace(ARRIVALS.get() + 1));
+    line.send_modify(|line| _ = line.insert(rank));
+    Stay(line, rank)
+}
+
+/// Nothing else gets the core meanwhile.
+pub fn take_core(address: &str) -> impl Drop + use<> {
+    join(address, Class::Light, Instant::now(), (0, 0))
+}
+
+/// Gives the processor time.
+pub async fn scan(node: &Node, turn: &Turn, ms: u64) -> Duration {
+    let address = &node.context.settings.address;
+    let usual_halves = if address.as_str() < "3" { 1 } else { 2 };
+    let halves = if SLOW.with_borrow(|slow| slow.contains(address)) { 8 } else { usual_halves };
+    let cost = Duration::from_millis(ms) * halves / 2;
+    let stay = join(address, turn.class, Instant::now() + turn.due_in, turn.id);
+    let (mut line, mut left) = (stay.0.subscribe(), cost);
+    loop {
+        drop(line.wait_for(|line| line.first() == Some(&stay.1)).await);
+        let began = Instant::now();
+        if timeout(left, line.wait_for(|line| line.first() != Some(&stay.1))).await.is_err() {
+            return cost;
+        }
+        left = left.saturating_sub(began.elapsed());
+    }
+}
