@@ -16,6 +16,8 @@ pub(super) const REMEMBERED_S: f64 = 6.0;
 const STATEMENT_S_MIN: f64 = 0.25;
 /// A tier's greediest has at most so many times the demand of its most modest.
 const TIER_WIDTH: f64 = 1.5;
+/// A newcomer's demand is that of its first moments, but of at least this long.
+const FIRST_S_MIN: f64 = 0.5;
 const SORT_EVERY: Duration = Duration::from_millis(50);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 
@@ -48,6 +50,16 @@ pub(super) struct User {
     pub refusals: Rate,
     /// In seconds of price.
     pub load: Rate,
+    /// When it began to ask, after a pause.
+    since: Option<Instant>,
+    crowded_until: Option<Instant>,
+}
+
+impl User {
+    fn demand(&self, now: Instant) -> f64 {
+        let age_s = self.since.map_or(0.0, |since| (now - since).as_secs_f64()).max(FIRST_S_MIN);
+        self.load.get(now).max(self.statements.get(now) * STATEMENT_S_MIN) / (1.0 - (-age_s / REMEMBERED_S).exp())
+    }
 }
 
 #[derive(Default)]
@@ -74,16 +86,29 @@ impl Demand {
 
     pub fn count(&mut self, user: &Arc<str>, price_s: f64, is_statement: bool, now: Instant) -> &mut User {
         let user = self.users.entry(user.clone()).or_default();
+        if user.load.is_older_than(Duration::from_secs_f64(REMEMBERED_S), now) {
+            (user.since, user.statements) = (Some(now), Rate::default());
+        }
         user.statements.add(f64::from(is_statement), now);
         user.load.add(price_s, now);
         self.loads[user.tier].add(price_s, now);
         user
     }
 
+    /// For how much longer the user may have no burst.
+    pub fn crowded_for(&self, user: &str, now: Instant) -> Duration {
+        self.users.get(user).and_then(|user| user.crowded_until).map_or(Duration::ZERO, |until| until - now)
+    }
+
+    pub fn note_crowded(&mut self, user: &Arc<str>, time: Duration, now: Instant) {
+        if time > self.crowded_for(user, now) {
+            self.count(user, 0.0, false, now).crowded_until = Some(now + time);
+        }
+    }
+
     fn sort(&mut self, now: Instant) {
         self.users.retain(|_, user| !user.load.is_older_than(FORGOTTEN_AFTER, now));
-        let demand = |user: &User| user.load.get(now).max(user.statements.get(now) * STATEMENT_S_MIN);
-        let mut users = Vec::from_iter(self.users.values_mut().map(|user| (demand(user), user)));
+        let mut users = Vec::from_iter(self.users.values_mut().map(|user| (user.demand(now), user)));
         users.sort_by(|one, other| one.0.total_cmp(&other.0));
         let (mut tier, mut next_from) = (0, 1.0);
         self.loads = Default::default();

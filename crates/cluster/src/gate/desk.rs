@@ -100,12 +100,14 @@ impl Peers {
     pub async fn book(self: &Arc<Self>, ticket: &Ticket, guess: Duration, reach: Reach) -> Result<Booked> {
         let mut claim = self.claim(reach);
         loop {
-            match claim.ask(GateCall::Book(ticket.bid(claim.id, guess))).await {
+            let crowded_for = self.desk.ledger.lock().demand.crowded_for(&ticket.user, Instant::now());
+            match claim.ask(GateCall::Book(ticket.bid(claim.id, guess, crowded_for))).await {
                 Ruling::Booked(turn) => {
                     ticket.note_admitted(turn.price);
                     return Ok(Booked { turn, claim });
                 }
-                Ruling::Refused { wait, retry_after } => {
+                Ruling::Refused { wait, retry_after, crowded_for } => {
+                    self.desk.ledger.lock().demand.note_crowded(&ticket.user, crowded_for, Instant::now());
                     // Only a gate that has not answered may have booked it.
                     if claim.gates.len() == 1 {
                         claim.gates.clear();
@@ -218,13 +220,16 @@ impl Drop for Claim {
 
 impl Booked {
     /// The work is done, and has taken a holder so long.
-    pub fn settle(mut self, ticket: Option<&Ticket>, cost: Duration) {
+    pub fn settle(mut self, ticket: &Ticket, cost: Duration) {
         self.claim.cost = Some((self.turn.shape, cost));
-        if let Some(ticket) = ticket {
-            ticket.note_spent(cost);
-            metrics::counter!("whatif_booked_microseconds_total", "user" => ticket.user.clone())
-                .increment(cost.as_micros() as u64);
-        }
+        ticket.note_spent(cost);
+        metrics::counter!("whatif_booked_microseconds_total", "user" => ticket.user.clone())
+            .increment(cost.as_micros() as u64);
+    }
+
+    /// This node's part is done. The gate's price is the better one, if it has any, since this node may be a quick one.
+    pub fn settle_overheard(mut self, cost: Duration) {
+        self.claim.cost = Some((self.turn.shape, if self.turn.is_measured { self.turn.price } else { cost }));
     }
 }
 

@@ -36,7 +36,7 @@ impl Fills {
         match &mut self.latest {
             Some(fill) if fill.id == id => fill.ends = now + LEASE,
             _ if load > BUSY && own_load < SHAPE_LOAD_MIN => {
-                return Ruling::Refused { wait: Duration::ZERO, retry_after: LEASE };
+                return Ruling::Denied;
             }
             Some(fill) if now < fill.ends + (fill.ends - fill.began).mul_f64(rest_times) => return Ruling::Later,
             latest => *latest = Some(Fill { id, began: now, ends: now + LEASE }),

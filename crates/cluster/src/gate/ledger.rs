@@ -3,7 +3,8 @@
 //! **Work stays booked until it is released.** So a wrong price cannot make the line grow, and only changes how long it is let become.
 //!
 //! *The order.* Cheap work is due sooner than dear work, and each [tier](super::demand) later than the one before. Light work passes all
-//! scans, for a third of the time at most, and only while that makes nobody of a lower tier late.
+//! scans, for a third of the time at most. A tier that asks for little more is sure of that third. A flood passes only in the time that
+//! lower tiers leave, and while it makes none of them late.
 //!
 //! *Who is let in.* A statement is refused only if all of this holds:
 //!
@@ -30,17 +31,22 @@ const LIGHT_MAX: Duration = Duration::from_millis(32);
 const LONG_FROM: Duration = Duration::from_secs(2);
 /// Work is due after so many times its price, within a second or else twice its price.
 const DUE_TIMES: u32 = 8;
-const TIER_LATER_BY: Duration = Duration::from_secs(2);
+const TIER_LATER_BY: Duration = Duration::from_secs(4);
 /// Each tier's light work passes for this share of the time, and can save up so many seconds of that.
 const PASSING_SHARE: f64 = 1.0 / 3.0;
 const PASSING_SAVED_S: f64 = 0.4;
+/// A flood's passes no scan of a lower tier that would take longer than this.
+const PASSED_ENDS_BY_S: f64 = 1.4;
 /// Below this load there is time to spare.
 const FULL: f64 = 0.9;
+const CROWDED_FOR: Duration = Duration::from_secs(3);
 /// When a statement has to end, in patiences: one of the greediest tier, and any other. A dear one may still wait for the last.
 const GREEDY_ENDS_BY: f64 = 0.9;
 const MODEST_ENDS_BY: f64 = 1.6;
 const WAIT_ALLOWED_MIN: f64 = 0.5;
 const FEW_AHEAD: usize = 8;
+/// Further work of a shape whose price is not known waits for one of these to end.
+const UNMEASURED_MAX: usize = 3;
 /// A line stands if it has so many, and so many seconds of work.
 const STANDING: (usize, f64) = (3, 0.1);
 const SPEEDS: (f64, f64) = (0.15, 2.0);
@@ -54,11 +60,12 @@ const OVERTAKEN_AFTER: Duration = Duration::from_millis(500);
 pub(super) struct Ledger {
     /// In the order of service.
     line: Vec<Booking>,
-    demand: Demand,
+    pub demand: Demand,
     prices: Prices,
     fills: Fills,
-    /// For each tier: the seconds by which its light work has passed beyond its share, and when one was last refused.
+    /// For each tier: the seconds by which its light work has passed beyond its share, the rate at which it passes, and when one was last refused.
     passed_s: [f64; TIERS],
+    passing: [Rate; TIERS],
     refused: [Option<Instant>; TIERS],
     /// The time in which a line has stood, and the work that was done in it.
     stood: Rate,
@@ -69,6 +76,7 @@ pub(super) struct Ledger {
 struct Booking {
     id: BookingId,
     user: Arc<str>,
+    shape: Shape,
     tier: usize,
     class: Class,
     price_s: f64,
@@ -115,6 +123,7 @@ impl Ledger {
         if is_new {
             let tier = self.demand.tier_of(&turn.user, now);
             self.enter(turn, tier, now);
+            self.demand.note_crowded(&turn.user, turn.crowded_for, now);
         }
         is_new
     }
@@ -140,6 +149,12 @@ impl Ledger {
         (1.0 - self.demand.load_below(tier, now) / self.speed(now)).max(0.0)
     }
 
+    /// For its light work. It is the whole share for a tier that asks for just that, and none for one that asks for all the time.
+    fn sure_share(&self, tier: usize, now: Instant) -> f64 {
+        let own = self.demand.load_below(tier + 1, now) - self.demand.load_below(tier, now);
+        PASSING_SHARE * ((1.0 - own) / (1.0 - PASSING_SHARE)).max(0.0)
+    }
+
     fn advance(&mut self, now: Instant) {
         let elapsed = self.advanced.replace(now).map_or(Duration::ZERO, |at| now - at);
         // After a long silence it is likelier that this node has been away.
@@ -152,8 +167,8 @@ impl Ledger {
         self.progress(elapsed_s * speed);
         for tier in 0..TIERS {
             if self.passed_s[tier] > 0.0 {
-                let share = PASSING_SHARE.min(self.left_for(tier, now));
-                self.passed_s[tier] = (self.passed_s[tier] - elapsed_s * share * speed).max(0.0);
+                let share = PASSING_SHARE.min(self.sure_share(tier, now).max(self.left_for(tier, now) * speed));
+                self.passed_s[tier] = (self.passed_s[tier] - elapsed_s * share).max(0.0);
             }
         }
     }
@@ -164,53 +179,86 @@ impl Ledger {
     }
 
     fn book(&mut self, bid: &Bid, now: Instant) -> Ruling {
-        let (tier, speed) = (self.demand.tier_of(&bid.user, now), self.speed(now));
+        let tier = self.demand.tier_of(&bid.user, now);
+        let is_full = self.demand.load_below(tier + 1, now) / self.speed(now) >= FULL;
+        self.demand.note_crowded(&bid.user, if is_full { CROWDED_FOR } else { bid.crowded_for }, now);
+        let turn = self.offer(bid, tier, now);
+        // To refuse a statement that has done more than light work would waste that.
+        let has_begun = bid.admitted.is_some_and(|earlier| earlier > LIGHT_MAX || turn.price <= LIGHT_MAX);
+        let objection =
+            bid.patience.filter(|_| !has_begun).and_then(|it| self.objection(&turn, tier, it, bid.age, now));
+        match &objection {
+            None => self.enter(&turn, tier, now),
+            Some(Ruling::Refused { .. }) => {
+                self.demand.count(&bid.user, turn.price.as_secs_f64(), turn.is_first, now).refusals.add(1.0, now);
+                self.refused[tier] = Some(now);
+            }
+            Some(_) => {}
+        }
+        objection.unwrap_or(Ruling::Booked(turn))
+    }
+
+    fn unmeasured(&self, shape: Shape) -> impl Iterator<Item = &Booking> {
+        self.line.iter().filter(move |booking| booking.shape == shape && !booking.is_measured)
+    }
+
+    /// The turn that a bid gets if it is let in.
+    fn offer(&self, bid: &Bid, tier: usize, now: Instant) -> Turn {
         let measured = self.prices.of(bid.shape);
-        let price = measured.unwrap_or(bid.guess);
+        let so_far =
+            || self.unmeasured(bid.shape).map(|booking| (now - booking.made) / 2).fold(bid.guess, Duration::max);
+        let price = measured.unwrap_or_else(so_far);
         let class = match price {
             _ if bid.spent + price >= LONG_FROM => Class::Long,
             _ if price <= LIGHT_MAX && self.may_pass(tier, now) => Class::Light,
             _ => Class::Scan,
         };
-        let due_in = self.due_in(bid, price, tier, speed);
-        let (id, user, shape, is_first) = (bid.id, bid.user.clone(), bid.shape, bid.admitted.is_none());
-        let turn = Turn { id, user, shape, is_measured: measured.is_some(), is_first, price, class, due_in };
-
-        // To refuse a statement that has done more than light work would waste that.
-        let has_begun = bid.admitted.is_some_and(|earlier| earlier > LIGHT_MAX || price <= LIGHT_MAX);
-        if let Some(patience) = bid.patience.filter(|_| !has_begun) {
-            let rank = (class as u8, now + due_in);
-            let ahead =
-                || self.line.iter().filter(|it| it.rank() <= rank || (class, it.class) == (Class::Long, Class::Long));
-            let wait_s = ahead().map(Booking::left_s).sum::<f64>() / speed;
-            let allowed_s = self.wait_allowed_s(tier, class, price.as_secs_f64() / speed, patience, now);
-            let was_refused = |at: &Option<Instant>| at.is_some_and(|at| (now - at).as_secs_f64() < REMEMBERED_S);
-            let are_few = ahead().count() <= FEW_AHEAD && !self.refused[..=tier].iter().any(was_refused);
-            if wait_s > allowed_s && !are_few {
-                let known_s = ahead().filter(|it| it.is_measured).map(Booking::left_s).sum::<f64>() / speed;
-                if known_s <= allowed_s && bid.age < patience {
-                    return Ruling::Later;
-                }
-                self.demand.count(&bid.user, price.as_secs_f64(), is_first, now).refusals.add(1.0, now);
-                self.refused[tier] = Some(now);
-                // A user who asks for four times what is left should ask a quarter as often.
-                let excess = self.load(now).clamp(1.0, 10.0);
-                let retry_after = Duration::from_secs_f64((wait_s - allowed_s).max(0.1 * excess));
-                return Ruling::Refused { wait: Duration::from_secs_f64(wait_s), retry_after };
-            }
+        Turn {
+            id: bid.id,
+            user: bid.user.clone(),
+            shape: bid.shape,
+            is_measured: measured.is_some(),
+            is_first: bid.admitted.is_none(),
+            crowded_for: self.demand.crowded_for(&bid.user, now),
+            price,
+            class,
+            due_in: self.due_in(bid, price, tier, now),
         }
-        self.enter(&turn, tier, now);
-        Ruling::Booked(turn)
     }
 
-    fn wait_allowed_s(&self, tier: usize, class: Class, takes_s: f64, patience: Duration, now: Instant) -> f64 {
-        let patience_s = patience.as_secs_f64();
-        if self.demand.load_below(tier + 1, now) / self.speed(now) < FULL {
-            return patience_s * REMEMBERED_S;
+    fn objection(&self, turn: &Turn, tier: usize, patience: Duration, age: Duration, now: Instant) -> Option<Ruling> {
+        let (speed, rank, may_ask_again) = (self.speed(now), (turn.class as u8, now + turn.due_in), age < patience);
+        let is_ahead = |it: &&Booking| it.rank() <= rank || (turn.class, it.class) == (Class::Long, Class::Long);
+        let ahead = || self.line.iter().filter(is_ahead);
+        let was_refused = |at: &Option<Instant>| at.is_some_and(|at| (now - at).as_secs_f64() < REMEMBERED_S);
+        if may_ask_again && turn.class != Class::Light && self.unmeasured(turn.shape).count() >= UNMEASURED_MAX {
+            return Some(Ruling::Later);
         }
-        let ends_by = if tier > 0 && tier == self.demand.greediest { GREEDY_ENDS_BY } else { MODEST_ENDS_BY };
-        // While it waits, those of lower tiers come and go first.
-        let left = if class == Class::Light { 1.0 } else { self.left_for(tier, now) };
+        if ahead().count() <= FEW_AHEAD && !self.refused[..=tier].iter().any(was_refused) {
+            return None;
+        }
+        let wait_s = ahead().map(Booking::left_s).sum::<f64>() / speed;
+        let known_s = ahead().filter(|it| it.is_measured).map(Booking::left_s).sum::<f64>() / speed;
+        let allowed_s = self.wait_allowed_s(turn, tier, patience, now);
+        if wait_s > allowed_s && known_s <= allowed_s && may_ask_again {
+            return Some(Ruling::Later);
+        }
+        // A user who asks for four times what there is should ask a quarter as often.
+        let retry_after = Duration::from_secs_f64((wait_s - allowed_s).max(0.1 * self.load(now).clamp(1.0, 10.0)));
+        let (wait, crowded_for) = (Duration::from_secs_f64(wait_s), turn.crowded_for);
+        (wait_s > allowed_s).then_some(Ruling::Refused { wait, retry_after, crowded_for })
+    }
+
+    fn wait_allowed_s(&self, turn: &Turn, tier: usize, patience: Duration, now: Instant) -> f64 {
+        let (patience_s, takes_s) = (patience.as_secs_f64(), turn.price.as_secs_f64() / self.speed(now));
+        let ends_by = match tier {
+            _ if turn.crowded_for.is_zero() => REMEMBERED_S,
+            1.. if tier == self.demand.greediest => GREEDY_ENDS_BY,
+            _ => MODEST_ENDS_BY,
+        };
+        // While it waits, those of lower tiers come and go first, and so does the light work of others.
+        let passing = (tier + 1..TIERS).map(|other| self.passing[other].get(now)).sum::<f64>() / self.speed(now);
+        let left = if turn.class == Class::Light { 1.0 } else { (self.left_for(tier, now) - passing.min(0.5)).max(0.0) };
         (patience_s * ends_by - takes_s).max(patience_s * WAIT_ALLOWED_MIN) * left
     }
 
@@ -219,35 +267,37 @@ impl Ledger {
         let mut is_late = |booking: &Booking| {
             ahead_s += booking.left_s();
             let takes_s = (now - booking.made).as_secs_f64() + ahead_s / speed;
-            booking.tier < tier && booking.is_measured && takes_s > MODEST_ENDS_BY.max(2.0 * booking.price_s / speed)
+            booking.tier < tier && booking.is_measured && takes_s > PASSED_ENDS_BY_S.max(2.0 * booking.price_s / speed)
         };
-        self.passed_s[tier] < PASSING_SAVED_S
-            && !self.line.iter().filter(|it| it.class == Class::Scan).any(&mut is_late)
+        let mut scans = self.line.iter().filter(|it| it.class == Class::Scan);
+        self.passed_s[tier] < PASSING_SAVED_S && (self.sure_share(tier, now) > 0.0 || !scans.any(&mut is_late))
     }
 
     /// It counts from the statement's beginning, so all its gathers share one deadline.
-    fn due_in(&self, bid: &Bid, price: Duration, tier: usize, speed: f64) -> Duration {
+    fn due_in(&self, bid: &Bid, price: Duration, tier: usize, now: Instant) -> Duration {
         let whole = bid.spent + price;
         let allowed = (whole * DUE_TIMES).min(SECOND).max(whole * 2).saturating_sub(bid.age);
-        // A flood that has just begun is of no high tier yet, and holds up the others for a second at most.
-        let own = self.line.iter().filter(|it| it.user == bid.user && it.class != Class::Long && it.is_measured);
-        let own = Duration::from_secs_f64(own.map(Booking::left_s).sum::<f64>() / speed);
+        // A user's own backlog does not come due all at once, and so does not get ahead of others by waiting.
+        let own = self.line.iter().filter(|it| it.user == bid.user && it.class != Class::Long);
+        let own = Duration::from_secs_f64(own.map(Booking::left_s).sum::<f64>() / self.left_for(tier, now).max(0.25));
         allowed + own.saturating_sub(SECOND) + TIER_LATER_BY * tier as u32
     }
 
     fn enter(&mut self, turn: &Turn, tier: usize, now: Instant) {
-        let Turn { id, ref user, is_measured, is_first, price, class, due_in, .. } = *turn;
+        let Turn { id, ref user, shape, is_measured, is_first, price, class, due_in, .. } = *turn;
         let (price_s, due) = (price.as_secs_f64(), now + due_in);
         self.demand.count(user, price_s, is_first, now);
         if class == Class::Light {
             self.passed_s[tier] += price_s;
+            self.passing[tier].add(price_s, now);
             self.progress(-price_s);
         }
         let place = self.line.partition_point(|it| it.rank() <= (class as u8, due));
         let ahead_s = self.line[..place].iter().map(Booking::left_s).sum::<f64>() / self.speed(now);
         let lapses = due + Duration::from_secs_f64(ahead_s) + price * 2 + LAPSES_AFTER;
         let user = user.clone();
-        let booking = Booking { id, user, tier, class, price_s, is_measured, done_s: 0.0, made: now, due, lapses };
+        let booking =
+            Booking { id, user, shape, tier, class, price_s, is_measured, done_s: 0.0, made: now, due, lapses };
         self.line.insert(place, booking);
     }
 
@@ -256,6 +306,10 @@ impl Ledger {
         let booking = self.line.iter().position(|it| it.id == id).map(|place| self.line.remove(place));
         let Some((shape, cost)) = cost else { return };
         self.prices.learn(shape, cost, now);
+        for guessed in self.line.iter_mut().filter(|it| it.shape == shape && !it.is_measured) {
+            self.demand.count(&guessed.user, cost.as_secs_f64() - guessed.price_s, false, now);
+            (guessed.price_s, guessed.is_measured) = (cost.as_secs_f64(), true);
+        }
         let Some(booking) = booking else { return };
         let excess_s = cost.as_secs_f64() - booking.price_s;
         self.demand.count(&booking.user, excess_s, false, now);

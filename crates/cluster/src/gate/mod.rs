@@ -66,6 +66,8 @@ pub struct Turn {
     pub(crate) is_measured: bool,
     /// Whether it is its statement's first.
     pub(crate) is_first: bool,
+    /// For so long there is no time to spare for its user. This goes round with bids too, so that a new gate takes no flood for a burst.
+    pub(crate) crowded_for: Duration,
     /// How long it is expected to take all of a holder's cores.
     pub price: Duration,
     pub class: Class,
@@ -88,6 +90,8 @@ pub(crate) struct Bid {
     pub spent: Duration,
     /// The highest price at which one of those was let in.
     pub admitted: Option<Duration>,
+    /// As its coordinator has heard. See [`Turn`].
+    pub crowded_for: Duration,
 }
 
 /// What is said to the gate.
@@ -105,12 +109,15 @@ pub(crate) enum GateCall {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Ruling {
     Booked(Turn),
+    /// With the next, for a fill.
     Granted,
+    Denied,
     /// The gate cannot tell yet.
     Later,
     Refused {
         wait: Duration,
         retry_after: Duration,
+        crowded_for: Duration,
     },
     Report(Vec<UserLoad>),
 }

@@ -61,11 +61,11 @@ impl Ticket {
         self.progress.lock().spent += cost;
     }
 
-    pub(super) fn bid(&self, id: BookingId, guess: Duration) -> Bid {
+    pub(super) fn bid(&self, id: BookingId, guess: Duration, crowded_for: Duration) -> Bid {
         let Progress { spent, admitted } = *self.progress.lock();
         let shape = Shape { statement: self.statement, size: (guess.as_micros() + 1).ilog2() as u8 };
         let (user, patience, age) = (self.user.clone(), self.patience, self.made.elapsed());
-        Bid { id, user, shape, guess, patience, age, spent, admitted }
+        Bid { id, user, shape, guess, patience, age, spent, admitted, crowded_for }
     }
 }
 

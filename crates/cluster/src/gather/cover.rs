@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::receipt::Partial;
 use super::task::AnyTask;
@@ -23,10 +23,13 @@ use crate::transport::latency::LatencyClass;
 use crate::transport::message::{Cost, GatherId, Receipt, Reply, Request, Role, TaskRequest, TaskResult};
 use crate::transport::peers::Peers;
 use crate::transport::tree::{CANDIDATES_MAX, DIRECT_NODES_MAX, is_large};
-use crate::{Error, NodeId, Result, Shard, Turn};
+use crate::{Class, Error, NodeId, Result, Shard, Turn};
 
 /// Less than this behind its siblings, a request is not worth repeating.
 const LAG_FLOOR: Duration = Duration::from_millis(25);
+const LAST_ONE_IN: usize = 8;
+/// Booked work may stand in lines, and only its first holder may have a circuit for it. So it has at least this long, and its price.
+const BOOKED_LAG_FLOOR: Duration = Duration::from_millis(200);
 /// A request in another's place has at least so long before it lags too, since its node may have to open its terms first.
 const REPEAT_LAG_FLOOR: Duration = Duration::from_millis(500);
 /// The `unreachable_timeout` of the other holders, once one has waited for all of the statement's.
@@ -191,7 +194,7 @@ impl Gather<'_> {
             };
             let mut attempts: FuturesUnordered<_> =
                 requests.into_iter().map(attempt).map(FutureExt::left_future).collect();
-            let half = attempts.len() / 2;
+            let asked = attempts.len();
             // A request without siblings can be seen to lag only if it is known to be light.
             let is_lone_and_light = attempts.len() == 1 && are_first_tries && self.is_light;
             let mut lag_at = is_lone_and_light.then(|| began + self.asks.lags_after(LAG_FLOOR * 2));
@@ -219,12 +222,24 @@ impl Gather<'_> {
                     }
                     Err(()) => drop(lag.set(began.elapsed())),
                 }
-                if self.latency == LatencyClass::Interactive && attempts.len() <= half {
-                    lag_at.get_or_insert_with(|| began + self.asks.lags_after(began.elapsed()));
+                if self.latency == LatencyClass::Interactive && attempts.len() <= asked / 2 {
+                    let after = self.lags_after(began.elapsed(), attempts.len() * LAST_ONE_IN <= asked);
+                    lag_at = Some(lag_at.map_or(began + after, |at| at.min(began + after)));
                 }
             }
         }
         .boxed()
+    }
+
+    /// When the requests that are still out lag, if the others have taken this long.
+    fn lags_after(&self, elapsed: Duration, are_last: bool) -> Duration {
+        let usual = self.asks.lags_after(elapsed);
+        match &self.turn {
+            Some((turn, _)) if turn.class != Class::Light || !turn.crowded_for.is_zero() => usual.max(BOOKED_LAG_FLOOR + turn.price),
+            // A host has paused them, and with time to spare a repeat costs next to nothing.
+            Some(_) if are_last && !self.asks.gathers() => elapsed * 5 / 4 + LAG_FLOOR / 5,
+            _ => usual,
+        }
     }
 
     /// Chooses a node for each shard.
@@ -309,8 +324,12 @@ impl Gather<'_> {
             pin!(UNREACHABLE_TIMEOUT.scope(self.timeout(&history), self.send(node, role, &shards, suspects)));
         let hedged = async {
             history.lag.wait().await;
-            if !self.peers.budget.allows_hedge() {
-                return std::future::pending().await;
+            // Or the same nodes' requests would always be the ones that find the budget spent.
+            while !self.peers.budget.allows_hedge() {
+                if self.turn.is_none() {
+                    return std::future::pending().await;
+                }
+                sleep(BOOKED_LAG_FLOOR / 4).await;
             }
             let hedged = History {
                 tried: [&history.tried[..], &[node]].concat(),
@@ -544,7 +563,7 @@ impl Gather<'_> {
         let turn = self.turn_now();
         let overheard = turn.as_ref().filter(|_| role != Role::Hedged).and_then(|turn| self.peers.overhear(turn));
         let (outputs, cost) = self.task.run_any(shards, turn.as_ref()).await?;
-        overheard.into_iter().for_each(|booked| booked.settle(None, cost));
+        overheard.into_iter().for_each(|booked| booked.settle_overheard(cost));
         let node = self.view.me.unwrap_or_default();
         let receipts = shards.iter().map(|&shard| Receipt { shard, node }).collect();
         Ok(Partial { receipts, outputs, cost: Cost { sum: cost, most: cost } })

@@ -134,7 +134,7 @@ impl Gatherer {
         };
         let outputs = part.outputs.into_iter().map(typed::<T>).collect();
         let complete = Complete::check(shards, &part.receipts, outputs)?;
-        if let Some(booked) = booked {
+        if let Some((booked, ticket)) = booked.zip(ticket) {
             let holders = if is_wide { complete.node_count() } else { nodes as usize };
             booked.settle(ticket, part.cost.of_one_among(holders) + REQUEST_COST * u32::from(is_wide && nodes > 1));
         }
