@@ -258,7 +258,8 @@ impl Ledger {
         };
         // While it waits, those of lower tiers come and go first, and so does the light work of others.
         let passing = (tier + 1..TIERS).map(|other| self.passing[other].get(now)).sum::<f64>() / self.speed(now);
-        let left = if turn.class == Class::Light { 1.0 } else { (self.left_for(tier, now) - passing.min(0.5)).max(0.0) };
+        let left =
+            if turn.class == Class::Light { 1.0 } else { (self.left_for(tier, now) - passing.min(0.5)).max(0.0) };
         (patience_s * ends_by - takes_s).max(patience_s * WAIT_ALLOWED_MIN) * left
     }
 

@@ -235,7 +235,9 @@ impl Gather<'_> {
     fn lags_after(&self, elapsed: Duration, are_last: bool) -> Duration {
         let usual = self.asks.lags_after(elapsed);
         match &self.turn {
-            Some((turn, _)) if turn.class != Class::Light || !turn.crowded_for.is_zero() => usual.max(BOOKED_LAG_FLOOR + turn.price),
+            Some((turn, _)) if turn.class != Class::Light || !turn.crowded_for.is_zero() => {
+                usual.max(BOOKED_LAG_FLOOR + turn.price)
+            }
             // A host has paused them, and with time to spare a repeat costs next to nothing.
             Some(_) if are_last && !self.asks.gathers() => elapsed * 5 / 4 + LAG_FLOOR / 5,
             _ => usual,

@@ -147,7 +147,16 @@ async fn the_gate_may_be_cut_off_pause_or_die() {
         println!("{fault} of node {gate}");
         let (flood, modest, ()) =
             tokio::join!(flood.send(&world, 20, Some(gate)), modest.send(&world, 20, Some(gate)), faults);
-        if std::env::var("DBG").is_ok() { let mut f = Vec::from_iter(flood.iter().filter_map(|(at, w)| Some((*at, w.clone().ok()?)))); f.sort(); println!("{:?}", Vec::from_iter(f.iter().step_by(8).map(|(at, w)| ((*at - f[0].0).as_millis() / 100, w.as_millis()/100)))); }
+        if std::env::var("DBG").is_ok() {
+            let mut f = Vec::from_iter(flood.iter().filter_map(|(at, w)| Some((*at, w.clone().ok()?))));
+            f.sort();
+            println!(
+                "{:?}",
+                Vec::from_iter(
+                    f.iter().step_by(8).map(|(at, w)| ((*at - f[0].0).as_millis() / 100, w.as_millis() / 100))
+                )
+            );
+        }
         assert_all_within(&modest, IN_TIME);
         // The node's shard goes to one that may have its own too, and then only half as many can be done.
         let in_time = answered(&flood).filter(|wait| *wait < IN_TIME).count();
