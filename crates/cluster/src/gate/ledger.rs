@@ -39,7 +39,9 @@ const PASSING_SAVED_S: f64 = 0.4;
 const PASSED_ENDS_BY_S: f64 = 1.4;
 /// Below this load there is time to spare.
 const FULL: f64 = 0.9;
+/// No burst is let in for so long after that, or for the second time after a user of the last tier was refused.
 const CROWDED_FOR: Duration = Duration::from_secs(3);
+const FLOOD_REMEMBERED_FOR: Duration = Duration::from_secs(15);
 /// When a statement has to end, in patiences: one of the greediest tier, and any other. A dear one may still wait for the last.
 const GREEDY_ENDS_BY: f64 = 0.9;
 const MODEST_ENDS_BY: f64 = 1.6;
@@ -192,6 +194,9 @@ impl Ledger {
             Some(Ruling::Refused { .. }) => {
                 self.demand.count(&bid.user, turn.price.as_secs_f64(), turn.is_first, now).refusals.add(1.0, now);
                 self.refused[tier] = Some(now);
+                if is_full && tier > 0 && tier == self.demand.greediest {
+                    self.demand.note_crowded(&bid.user, FLOOD_REMEMBERED_FOR, now);
+                }
             }
             Some(_) => {}
         }

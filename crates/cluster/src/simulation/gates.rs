@@ -79,9 +79,10 @@ async fn nothing_is_refused_while_there_is_time_to_spare_and_light_work_waits_fo
     };
     let (people, programs, burst) =
         tokio::join!(PEOPLE.send(&world, 60, None), programs.send(&world, 60, None), bursts);
-    assert_all_within(&people, IN_TIME);
+    // The burst is not refused, and the programs go on taking a fifth of the time beside it.
+    assert_all_within(&people, IN_TIME * 5 / 4);
     assert!(burst.iter().all(Result::is_ok));
-    assert_all_within(&programs, IN_TIME);
+    assert_all_within(&programs, IN_TIME / 8);
     let prompt = answered(&programs).filter(|wait| *wait < Duration::from_millis(60)).count();
     assert!(prompt > programs.len() * 95 / 100, "{prompt}");
 }
@@ -147,16 +148,6 @@ async fn the_gate_may_be_cut_off_pause_or_die() {
         println!("{fault} of node {gate}");
         let (flood, modest, ()) =
             tokio::join!(flood.send(&world, 20, Some(gate)), modest.send(&world, 20, Some(gate)), faults);
-        if std::env::var("DBG").is_ok() {
-            let mut f = Vec::from_iter(flood.iter().filter_map(|(at, w)| Some((*at, w.clone().ok()?))));
-            f.sort();
-            println!(
-                "{:?}",
-                Vec::from_iter(
-                    f.iter().step_by(8).map(|(at, w)| ((*at - f[0].0).as_millis() / 100, w.as_millis() / 100))
-                )
-            );
-        }
         assert_all_within(&modest, IN_TIME);
         // The node's shard goes to one that may have its own too, and then only half as many can be done.
         let in_time = answered(&flood).filter(|wait| *wait < IN_TIME).count();

@@ -28,6 +28,9 @@ use crate::{Error, NodeId, Result};
 
 const RECHECK_AFTER_FIRST: Duration = Duration::from_millis(250);
 const RECHECK_AFTER_MAX: Duration = Duration::from_millis(750);
+/// The pause between pings grows to this part of the wait so far, since many may be waiting for one node.
+const PAUSE_ONE_IN: u32 = 8;
+const PAUSE_MAX: Duration = Duration::from_millis(750);
 const LOOK_AT_MAP_EVERY: Duration = Duration::from_secs(1);
 
 /// Calls other nodes, and remembers which have stopped answering.
@@ -161,11 +164,11 @@ impl Peers {
         if address == self.context.settings.address {
             return std::future::pending().await;
         }
-        let peer = self.get(address);
+        let (peer, began) = (self.get(address), Instant::now());
         loop {
             let replies = peer.replies.load(Relaxed);
             let heard = || peer.replies.load(Relaxed) != replies;
-            sleep(ping_timeout / 2).await;
+            sleep((began.elapsed() / PAUSE_ONE_IN).min(PAUSE_MAX).max(ping_timeout / 2)).await;
             let ping = async {
                 let _pinging = peer.pinging.lock().await;
                 heard() || self.call(address, Request::Ping).await.is_ok()
