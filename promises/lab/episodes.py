@@ -6,7 +6,20 @@ from contextlib import ExitStack
 
 from ..record import AIMED_FROM_SEED, ANSWERING, PROMPT, SAFE, SCALE_FROM_SEED
 from ..session import VOTERS
-from . import catalogs, delegates, faults, identities, instants, machines, members, own_etcd, relays, strain, zones
+from . import (
+    catalogs,
+    delegates,
+    faults,
+    gates,
+    identities,
+    instants,
+    machines,
+    members,
+    own_etcd,
+    relays,
+    strain,
+    zones,
+)
 from .faults import AILMENTS, OUTAGES
 
 HALTS = [faults.kill, faults.pause, faults.power_loss]
@@ -481,6 +494,7 @@ MISHAP_DECK = [*members.DECK, *machines.DECK, *catalogs.DECK]
 IDENTITY_DECK_FROM_SEED = 20_000
 IDENTITY_DECK = [*identities.DECK, relays.exchange_interrupted]
 INSTANT_DECK_FROM_SEED = 30_000
+GATE_DECK_FROM_SEED = 200_000
 # A cluster on its operator's own etcd has no voters, so it has a deck of its own.
 OWN_ETCD_DECK = [
     *own_etcd.DECK,
@@ -491,7 +505,7 @@ OWN_ETCD_DECK = [
 ]
 DECKS = [DECK, CELLS_DECK, LATER_DECK, STRAIN_DECK, MISHAP_DECK, IDENTITY_DECK, OWN_ETCD_DECK]
 DECKS += [relays.DECK, instants.DECK, identities.BY_NAME_DECK, delegates.DECK, delegates.GROUPS_DECK, zones.DECK]
-DECKS += [delegates.LATER_DECK, zones.LATER_DECK]
+DECKS += [delegates.LATER_DECK, zones.LATER_DECK, gates.DECK]
 BY_NAME = {episode.__name__: episode for deck in DECKS for episode in deck}
 
 
@@ -504,4 +518,5 @@ def deck_for(seed, cells, size):
     if seed >= SCALE_FROM_SEED:
         latest += delegates.DECK + delegates.GROUPS_DECK * (cells > 1) + delegates.LATER_DECK * (seed >= AIMED_FROM_SEED)
         latest += (zones.DECK + zones.LATER_DECK * (seed >= AIMED_FROM_SEED)) * (size >= zones.NODES_MIN)
+    latest += gates.DECK * (seed >= GATE_DECK_FROM_SEED)
     return DECK + CELLS_DECK * (cells > 1) + later + strains + mishaps + latest
