@@ -247,3 +247,16 @@ No second reader has seen these yet. Each new answer is PostgreSQL's.
 | `exact/tests/it/functions.rs` | An error of class 42 from PostgreSQL no longer counts against a row's types if we give the same one: a range's brackets are read when it is computed. It also draws the new types. |
 | `pg_catalog.rs` | A table has three more columns. |
 | The fuzzer's `--nested` | It draws `character` and ranges too, so its earlier seeds give other cases. |
+## The gate
+
+No second reader has seen these yet.
+
+| Check | Change |
+|---|---|
+| `simulation/shedding.rs`, all | A node's core served in order of arrival, and now by turns, as the scheduler does. Rates, limits and seeds are the same. |
+| … `repair_gives_way_to_late_scans_but_goes_on` | It demanded that repair slows to between 1.3 and 4 MB a second, at which a node's copies would take a quarter of an hour. Repair now keeps a share, so the segment has 48 MB in place of 8, within the same limits: 8 to 24 MB a second beside scans, and over 48 without. |
+| … `a_late_holder_keeps_the_work_that_no_other_can_do` | Its job no longer says that it needs its first holder, since no holder gives anything back. |
+| `scheduler/tests/it.rs`, three tests of head starts | They hold the same of the order of bulk work. One demanded a scan's niceness at first, and now demands upkeep's. |
+| `scheduler/tests/shares.rs` | Its capture is marked as long, where it waited for its head start to end. |
+| `pools.rs`, `a_short_scan_waits_for_no_long_one` | Both ask the one pool, with places. |
+| P77 and E47 of the list | They follow [the manual](../docs/limits.md#overload). Quotes are no longer shed. One with eight or fewer ahead can be, while others are. |

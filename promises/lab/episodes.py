@@ -494,7 +494,7 @@ MISHAP_DECK = [*members.DECK, *machines.DECK, *catalogs.DECK]
 IDENTITY_DECK_FROM_SEED = 20_000
 IDENTITY_DECK = [*identities.DECK, relays.exchange_interrupted]
 INSTANT_DECK_FROM_SEED = 30_000
-GATE_DECK_FROM_SEED = 200_000
+GATE_DECK_FROM_SEED = 2_000_000
 # A cluster on its operator's own etcd has no voters, so it has a deck of its own.
 OWN_ETCD_DECK = [
     *own_etcd.DECK,
