@@ -132,8 +132,8 @@ impl Cluster {
         self.node.peers.book_fill(self.statement).await
     }
 
-    /// As the gate sees them.
-    pub async fn loads_by_user(&self) -> Vec<UserLoad> {
+    /// The gate's address, and what it knows.
+    pub async fn loads_by_user(&self) -> (String, Vec<UserLoad>) {
         self.node.peers.loads_by_user().await
     }
 

@@ -69,6 +69,7 @@ const GATE: Columns = &[
     ("statements_a_second", FIGURE),
     ("refusals_a_second", FIGURE),
     ("booked", Type::Int8),
+    ("gate", Type::Text),
 ];
 const SCENARIOS: Columns = &[("name", Type::Text), ("owner", Type::Text), ("statements", Type::Text)];
 const PENDING: Columns = &[("kind", Type::Text), ("name", Type::Text)];
@@ -242,15 +243,19 @@ impl<'a> Views<'a> {
     }
 
     async fn gate(&self) -> Vec<Vec<Value>> {
+        let (gate, users) = self.cluster.loads_by_user().await;
         let row = |it: cluster::UserLoad| {
             let figures = [it.load, it.price.as_secs_f64() * 1e3, it.statements_a_second, it.refusals_a_second];
             let figures = figures.map(|figure| {
                 Value::Numeric(Numeric { digits: ((figure.min(1e12) * 100.0).round() as i64).into(), scale: 2 })
             });
-            [text(&it.user), count(it.tier.into())].into_iter().chain(figures).chain([count(it.booked)]).collect()
+            [text(&it.user), count(it.tier.into())]
+                .into_iter()
+                .chain(figures)
+                .chain([count(it.booked), text(&gate)])
+                .collect()
         };
-        let users = self.cluster.loads_by_user().await.into_iter();
-        users.filter(|it| self.user.reads_all() || *it.user == self.user.name).map(row).collect()
+        users.into_iter().filter(|it| self.user.reads_all() || *it.user == self.user.name).map(row).collect()
     }
 
     async fn scenarios(&self) -> Result<Vec<Vec<Value>>> {

@@ -18,6 +18,8 @@ const STATEMENT_S_MIN: f64 = 0.25;
 const TIER_WIDTH: f64 = 1.5;
 /// A newcomer's demand is that of its first moments, but of at least this long.
 const FIRST_S_MIN: f64 = 0.5;
+/// Each tier's work is due so much later. That wears off at half the pace of the clock, or a user whose tier falls would starve their own earlier work.
+const TIER_LATER_BY: Duration = Duration::from_secs(4);
 const SORT_EVERY: Duration = Duration::from_millis(50);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 
@@ -46,6 +48,7 @@ impl Rate {
 #[derive(Default)]
 pub(super) struct User {
     pub tier: usize,
+    later_by: Duration,
     pub statements: Rate,
     pub refusals: Rate,
     /// In seconds of price.
@@ -95,6 +98,11 @@ impl Demand {
         user
     }
 
+    /// How much later the user's work is due for their tier.
+    pub fn later_by(&self, user: &str) -> Duration {
+        self.users.get(user).map_or(Duration::ZERO, |user| user.later_by)
+    }
+
     /// For how much longer the user may have no burst.
     pub fn crowded_for(&self, user: &str, now: Instant) -> Duration {
         self.users.get(user).and_then(|user| user.crowded_until).map_or(Duration::ZERO, |until| until - now)
@@ -111,12 +119,14 @@ impl Demand {
         let mut users = Vec::from_iter(self.users.values_mut().map(|user| (user.demand(now), user)));
         users.sort_by(|one, other| one.0.total_cmp(&other.0));
         let (mut tier, mut next_from) = (0, 1.0);
+        let worn_off = self.sorted.map_or(Duration::ZERO, |at| (now - at) / 2);
         self.loads = Default::default();
         for (demand, user) in users {
             if demand >= next_from {
                 (tier, next_from) = ((TIERS - 1).min(tier + 1), demand * TIER_WIDTH);
             }
-            user.tier = tier;
+            (user.tier, user.later_by) =
+                (tier, user.later_by.saturating_sub(worn_off).max(TIER_LATER_BY * tier as u32));
             self.loads[tier].add(user.load.get(now) * REMEMBERED_S, now);
         }
         (self.greediest, self.sorted) = (tier, Some(now));

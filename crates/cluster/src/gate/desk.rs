@@ -144,15 +144,18 @@ impl Peers {
         is_new.then(|| Booked { turn: turn.clone(), claim: claim() })
     }
 
-    pub async fn loads_by_user(self: &Arc<Self>) -> Vec<UserLoad> {
-        match self.claim(Reach::Cluster).ask(GateCall::Report).await {
-            Ruling::Report(users) => users,
-            _ => Vec::new(),
+    /// With the address of the gate that has told them.
+    pub async fn loads_by_user(self: &Arc<Self>) -> (String, Vec<UserLoad>) {
+        for address in self.gates() {
+            if let Some(Ruling::Report(users)) = self.call_gate(&address, GateCall::Report).await {
+                return (address, users);
+            }
         }
+        (self.context.settings.address.clone(), self.desk.ledger.lock().report(Instant::now()))
     }
 
     /// The other nodes that are asked before this one, in turn.
-    pub(crate) fn gates(&self) -> Vec<String> {
+    fn gates(&self) -> Vec<String> {
         let view = self.catalog.view();
         let shards = (0..CANDIDATES_MAX as u32).map(|place| place * view.map.shard_count() / CANDIDATES_MAX as u32);
         let mut nodes = Vec::new();

@@ -31,7 +31,6 @@ const LIGHT_MAX: Duration = Duration::from_millis(32);
 const LONG_FROM: Duration = Duration::from_secs(2);
 /// Work is due after so many times its price, within a second or else twice its price.
 const DUE_TIMES: u32 = 8;
-const TIER_LATER_BY: Duration = Duration::from_secs(4);
 /// Each tier's light work passes for this share of the time, and can save up so many seconds of that.
 const PASSING_SHARE: f64 = 1.0 / 3.0;
 const PASSING_SAVED_S: f64 = 0.4;
@@ -286,7 +285,7 @@ impl Ledger {
         // A user's own backlog does not come due all at once, and so does not get ahead of others by waiting.
         let own = self.line.iter().filter(|it| it.user == bid.user && it.class != Class::Long);
         let own = Duration::from_secs_f64(own.map(Booking::left_s).sum::<f64>() / self.left_for(tier, now).max(0.25));
-        allowed + own.saturating_sub(SECOND) + TIER_LATER_BY * tier as u32
+        allowed + own.saturating_sub(SECOND) + self.demand.later_by(&bid.user)
     }
 
     fn enter(&mut self, turn: &Turn, tier: usize, now: Instant) {
@@ -331,7 +330,7 @@ impl Ledger {
         }
     }
 
-    fn report(&mut self, now: Instant) -> Vec<UserLoad> {
+    pub fn report(&mut self, now: Instant) -> Vec<UserLoad> {
         self.demand.tier_of("", now);
         let users = self.demand.users.iter().map(|(name, user)| {
             let (statements_a_second, load) = (user.statements.get(now), user.load.get(now));

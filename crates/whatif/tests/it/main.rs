@@ -3,6 +3,7 @@
 mod access;
 mod asking;
 mod backups;
+mod booking;
 mod bounds;
 mod circuits;
 mod clients;
