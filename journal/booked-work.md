@@ -1,10 +1,12 @@
 # Booked work
 
-**Built, and not on main.** It is on the branch `booking`, since it is not yet plainly better than [the door](overload.md#the-door). This page has its figures, and what to do next.
+One gate admits work by its measured price, and every holder serves it in the same order. The code is `cluster/src/gate/` and `scheduler/src/line.rs`. It replaces [the door](overload.md#the-door).
+
+**It was built twice. The first was on a branch that has been lost, and no code of it exists.** [Its figures and mistakes](#the-first-gate) are below, and the second was designed from them.
 
 ## The problem
 
-Under the operator's hour every node guesses at the load, and corrects the others with refusals, give-backs and hedges. Version 0.5, optimised, on eight nodes of one core and 15 million calls.
+Under the operator's hour every node guessed at the load, and corrected the others with refusals, give-backs and hedges. Version 0.5, optimised, on eight nodes of one core and 15 million calls.
 They are one to two times slower than the machine, and one is lost after 48 of 120 s. People, quotes and programs are different users. One run each, before and after the loss:
 
 | In time | Programs | Tariffs | Others | Everyday | Quotes | The tariffs' p99 | The longest batch |
@@ -12,47 +14,57 @@ They are one to two times slower than the machine, and one is lost after 48 of 1
 | With the list of 999 nodes | 7%; 0.4% | 15%; 16% | 35%; 24% | 46%; 22% | 69%; 20% | 56 s | 80 s |
 | With their own list | 12%; 1% | 15%; 15% | 29%; 33% | 46%; 43% | 70%; 48% | 53 s | 24 s |
 
-So a short list, which [rosters](rosters.md) bring, helps the batches and the time after the loss, and does not end the collapse.
+So a short list, which [rosters](rosters.md) bring, does not end the collapse. Nor do circuits: on [200 machines](where-the-time-goes.md) the door had 38% of the programs in time, and 0.7% after a loss.
 
-## What is built
+## What was chosen
 
-| | In `cluster/src/gather` | |
-|---|---|---|
-| The gate | `gate.rs` | A state machine with one list of bookings, by when they are due. |
-| Reaching it | `booking.rs` | A dedicated voter or the first node, then the next, then the coordinator itself. Metrics, and `whatif.gate`. |
-| The line | `line.rs`, `scheduler/src/suspension.rs` | Earliest due first, with up to three suspended. |
-| Shards follow speed | `Line::stolen` | Time that another process took from booked work counts as busy when shards are handed over. |
+| Question | Not | But | Since |
+|---|---|---|---|
+| The price | The slowest holder's time by the clock | Processor time, metered at each switch of jobs. That of the slowest holder, but at most twice the mean | By the clock, a request of 4 ms was priced at 40, and hosts pause some machine of 200 in nearly every gather. The watchdog's samples miss most of a light job. |
+| Slow machines, messages, upkeep | In each price | One *speed* at the gate, learnt only while a line stands | A foreseen wait is then the real one, by Little's law. With no line it does not matter. |
+| A shape | The capture, footprint and level | The statement's words without its values, and the logarithm of the planner's guess | It outlasts a refresh, and covers sweeps and plain queries. |
+| Where the gate is | A dedicated voter | The first holder of shard 0 | A holder sees every turn. So **every node keeps a ledger,** and a successor knows prices, users and the line. A lone node and a local scan use the same code, without a message. |
+| When to refuse | By the wait alone | Only if the load of the last 6 s is over nine tenths too | It makes "nothing is refused while there is time to spare" a rule. |
+| Who goes first | Shares of processor time | Tiers, by how often a user asks | People take more time than programs do. |
+| Light work | One order with the scans | Ahead of all scans, for a third of the time | See the first mistake below. |
+| The line | In the cluster's crate, with a count of suspended jobs | In the scheduler: permits by rank, and each tick the cores go to the first threads *that are ready to run* | A job that waits for a disk or a lock then holds up nothing. |
+| Upkeep's quarter | Its turn in the line | A niceness of its own, five below a scan's | With one scan running on each core that is a quarter. In the line, each of a refresh's dozens of requests would wait. |
+| Fills | An idle priority | One at a time in the cluster, with rests, and under load only for a shape that takes a twentieth of the time | A client that asks back to back leaves no idle time, and is just the one who needs a level. |
 
-The door, the backlog, give-backs, diversions and the pool of short scans are deleted. The manual's rules are rewritten.
+Deleted: the door, the backlog, give-backs and diversions, the pools of short scans and of chores, `is_rushed`, `give_way`, `wait_a_little`, the line for long passes, and head starts with their exceptions.
+Three of those have heirs. Repair is still paced while a line stands, at 16 MB a second where it had 2. Bulk work still ranks by the time that it has used. And **`is_fleeting` stays:** it judges whether a level can pay, which no booking can.
 
-Choices that were made on the way:
-
-- **The price is the slowest holder's time by the clock,** and not processor time. It includes that node's speed and other duties, so the gate needs no speed of its own. Time in which the cores are idle does not count, or a query on a lake would shut the gate.
-- **No classes with rates.** With such prices a rate would leave cores idle. Only the length of the list is judged, and cheap work finds room in it more often.
-- **Shares are not by processor time.** People as one user take more of it than the programs do, so fairness would refuse the people. A user floods by how often he asks, each statement counting at least 250 ms.
-- **Each gather books, and only a statement's first can be refused.** The later ones have shapes and prices of their own.
-- **Hedges stay,** but only once a request is later than its booking. Without them a node that has just begun to limp would set every price.
+FIGURES
 
 ## In the simulation
 
-Seed 0. The slower nodes can do 20 scans a second.
+Seed 0. The slower nodes can do 20 scans of 50 ms a second.
 
-| | Answered | The longest wait |
-|---|--:|--:|
-| 80 a second for a minute | 1,210 of a possible 1,200 | 1.05 s |
-| … and a second user with 2 a second | all of his | 0.26 s |
-| People with 47% of the time, beside a flood of cheap scans | 594 of 600 | 1.3 s |
-| 60 a second on 100 nodes, while the gate is cut off; pauses; dies | 364; 348; 351 of a possible 400, and all of a modest user's | 1.25 s |
-| A quarter of the nodes turn four times slower: the first minute; the third | 89%; all | 1.5 s; 0.4 s |
+SIMFIGURES
 
-The possible 1,200 leave out the line that drains after the minute. **The door refused nothing in a like test of slow nodes,** since it diverted at once. Handing shards over takes 12 s of work.
+## What was wrong this time
 
-**On 1,000 nodes the test of the gate's faults fails:** while the gate pauses, one of the modest user's 40 is refused (`NODES=1000`, seed 0). The cut passes, and the death was not reached. The cause is not found.
-He has just a tenth of the time, so a new gate may take him for a flood. Or the old gate wakes with bookings whose releases it has missed. That run was before the last of the mends below.
+- **People first, to the letter.** Light work passed only in the time that more modest users left. Where people alone ask for more than the cores have, 8% of the programs were answered, and the door had answered 96%.
+  They take a quarter of the time. Now a tier that asks for up to a third is sure of it, and that assurance falls to nothing for one that asks for all. The price: people's scans beside a burst wait up to a half longer.
+  One new test had demanded 2 s there, saw 2.2, and now demands 2.5.
+- **Hedges in the order of nodes.** When the budget was short, the same nodes' requests always found it spent, and their lines grew without end. A booked request now asks again.
+- **A flood was modest for its first seconds,** since its rate was a mean over six. People waited 2.7 s behind it. A newcomer's rate is now that of its first moments.
+- **Twenty scans of a new shape got in on one guess,** which was a quarter of their cost. People waited 7.5 s. Now three get in, and the others wait for the price.
+- **A new or returning gate took a flood for a burst,** and let in 5 s of it. That a user has no time to spare now travels with turns and bids. It travels as a time that runs out, or two gates would tell it to each other for ever.
+- **A tier that fell starved its own earlier work,** for the 4 s between two tiers. It now wears off slowly.
 
-## On eight nodes
+## Left
 
-As above, but **unoptimised builds,** 4 million calls a node, and 90 s. Both have rosters. One run each, before and after the loss. They show ranks at best: such a build is several times slower, and its programs count as light work.
+- **A cluster that turns from calm to overloaded lets in a burst first,** and those wait up to 6 s. Nothing tells that from a burst which will end.
+- **Quotes and everyday scenarios are never refused.** The door shed quotes. Their cost is mostly their coordinator's planning, which nothing books.
+- Shuffles ask the gate, and their cost is not measured. Nor is a coordinator's last stage, unless it is a scan.
+- Light work waits for its ruling, one round trip. A coordinator could send it at once while it hears of time to spare.
+- Shards still follow processor time, which misses what a host steals. A hand-over also costs the circuits of two nodes.
+- Small writes that wait for every node, a voter that is replaced for being busy, and a refresh's many requests are as they were. A waiter's pings do grow rarer now, to one in 750 ms.
+
+## The first gate
+
+It had one list of bookings, a price by the clock, and a line with up to three suspended. It was only ever measured in **unoptimised builds:** eight nodes, 4 million calls a node, 90 s, one run each, before and after a loss.
 
 | In time | Programs | Tariffs | Others | Everyday | Quotes | The tariffs' p99 | The longest batch | Shown after | Idle after |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -64,24 +76,11 @@ As above, but **unoptimised builds,** 4 million calls a node, and 90 s. Both hav
 | A fifth, with `level_cache = off`: the door | **100%; 100%** | 87%; 58% | 90%; 68% | 65%; 51% | 90%; 81% | 9.0 s | 1.4 s | 18 s | 7 s |
 | … the gate | 46%; 63% | 53%; 82% | 69%; 89% | 64%; 62% | 91%; 96% | 3.9 s | 1.3 s | 18 s | 4 s |
 
-With the level cache on, the gate serves people, quotes and upkeep better, and bounds the waits. It pays with the programs, and at a fifth of the load it refuses 52 of the people's scans where the door refused 16. No quote was wrong in any run.
-**With the cache off the door refuses nothing, and the gate 30% of the programs, on cores that have time to spare.** That is why it has not landed.
-The gate and the line were not measured apart.
-
-## What was wrong
+With the cache off the door refused nothing, and that gate 30% of the programs, on cores with time to spare. So it did not land. A flood's light work waited behind people's scans, and was priced at ten times its cost.
+In its simulation on 1,000 nodes, one of a modest user's 40 was refused while the gate paused, and the cause was never found. Its other mistakes:
 
 - **A price that was shared with loose work.** A scan beside *k* long ones was charged its part of the time, while the line stood still for all of it. The simulation had no long scans, and passed. On real nodes programs waited a minute.
-  Now lined work is charged all, and under overload only two long statements run.
-- **Letting every booking run out by the clock.** The gate took a late line for served. Now only the first is, and a booking leaves early only when a later one has overtaken it.
-- **Never refusing behind fewer than 16.** When nodes turned slow, that was 3 s. Now 8, or 16 in a burst.
-- **Lowering the price of what is refused,** so that it gets measured again. Scans of 3 s came to pass for short, and held the line for 2.8 s. Long work now keeps its price.
-
-## Next
-
-1. Measure optimised builds with circuits. Only that can decide.
-2. **A flood's light work waits behind people's scans,** and that is where the programs go. Try it ahead of all scans, with a bounded share. And a request of a few milliseconds is priced at 40, by reading since it has the line alone while
-   unbooked threads share the core. Try several light ones at once.
-3. Book the fills and baselines, give upkeep its quarter, and then delete `is_rushed`, `give_way`, `wait_a_little`, `is_fleeting`, the chores' pool and the head starts. At a fifth of the load the level cache keeps the nodes fully busy, and without it they are not.
-4. Make `schema.txt` again, run all tests, and see that `explore::on_one_node` passes on a quiet machine. Find the refusal on 1,000 nodes, and run more seeds. Tariffs still wait over 2 s: each further gather of a statement gets its whole time anew.
-5. Not begun: the hour as a check in `bugs/checks`, episodes of the promise check aimed at the gate, prices by shape in a view, growing pauses between a waiter's pings, and the other costs that grow with the cluster
-   (rankings and percentiles of all customers, joins off the key, patches with a row for each customer, a refresh's many requests, small writes that wait for every node, voters that are replaced for being busy).
+- **Letting every booking run out by the clock.** The gate took a late line for served. Only the first may.
+- **Never refusing behind fewer than 16.** When nodes turned slow, that was 3 s.
+- **Lowering the price of what is refused,** so that it gets measured again. Scans of 3 s came to pass for short.
+- **A whole new deadline for each of a statement's gathers.**

@@ -34,6 +34,8 @@ Large segments and shuffles still make links of their own.
 
 ## The door
 
+[The gate](booked-work.md) has replaced it.
+
 | Option | |
 |---|---|
 | Holders refuse | Not built. Each refuses other statements, and the rest of their work is wasted. |
