@@ -28,7 +28,7 @@ use crate::{Class, Error, NodeId, Result, Shard, Turn};
 /// Less than this behind its siblings, a request is not worth repeating.
 const LAG_FLOOR: Duration = Duration::from_millis(25);
 const LAST_ONE_IN: usize = 8;
-/// Booked work may stand in lines, and only its first holder may have a circuit for it. So it has at least this long, and its price.
+/// Booked work may stand in lines, and only its first holder may have a circuit for it. So it has twice the usual time, and at least this and its price.
 const BOOKED_LAG_FLOOR: Duration = Duration::from_millis(200);
 /// A request in another's place has at least so long before it lags too, since its node may have to open its terms first.
 const REPEAT_LAG_FLOOR: Duration = Duration::from_millis(500);
@@ -236,7 +236,7 @@ impl Gather<'_> {
         let usual = self.asks.lags_after(elapsed);
         match &self.turn {
             Some((turn, _)) if turn.class != Class::Light || !turn.crowded_for.is_zero() => {
-                usual.max(BOOKED_LAG_FLOOR + turn.price)
+                (usual * 2).max(BOOKED_LAG_FLOOR + turn.price)
             }
             // A host has paused them, and with time to spare a repeat costs next to nothing.
             Some(_) if are_last && !self.asks.gathers() => elapsed * 5 / 4 + LAG_FLOOR / 5,
