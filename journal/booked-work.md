@@ -34,13 +34,40 @@ So a short list, which [rosters](rosters.md) bring, does not end the collapse. N
 Deleted: the door, the backlog, give-backs and diversions, the pools of short scans and of chores, `is_rushed`, `give_way`, `wait_a_little`, the line for long passes, and head starts with their exceptions.
 Three of those have heirs. Repair is still paced while a line stands, at 16 MB a second where it had 2. Bulk work still ranks by the time that it has used. And **`is_fleeting` stays:** it judges whether a level can pay, which no booking can.
 
-FIGURES
+## On five nodes
+
+`bugs/checks/full_hour.py --seconds 60 --seed 1 --memory-mib 8192`: optimised builds, five nodes of **one** core and 15 million narrow calls, every capture, no fault. **One run each,** on cores of their own while the machine's others were overloaded.
+People alone ask for more than such a core has, so no run passes the check. All but the first row have circuits that follow refreshes. A refusal counts as late. No quote was wrong, and all batches were committed.
+
+| In time | Programs | Tariffs | Others | Everyday | Quotes | People refused, of 2,484 | A person's longest wait | The longest batch | … until shown |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The door, at 59cdd347 | 93% | 25% | 37% | 81% | 91% | 518 | 11 s | 2.5 s | 22 s |
+| **The door** | 78% | 29% | 35% | 78% | 91% | 476 | 11 s | 2.5 s | 20 s |
+| **The gate** | **98%** | **46%** | **84%** | **86%** | **98%** | **276** | 6.5 s | 1.0 s | 16 s |
+| … refusing nothing | 100% | 33% | 69% | 82% | 96% | 0, and 25 timed out | 60 s | 1.2 s | 14 s |
+| … serving in order of arrival | 44% | 40% | 25% | 81% | 95% | 337 | 5.5 s | 2.1 s | 18 s |
+| … with no light work passing | 4% | 64% | 55% | 91% | 99% | 129 | 4.9 s | 0.9 s | 14 s |
+| … with fills not booked | 99% | 41% | 75% | 83% | 96% | 378 | 9.0 s | 2.3 s | 63 s |
+| … without hedges | 100% | 52% | 81% | 90% | 98% | 277 | 9.9 s | 1.1 s | 10 s |
+| … nor those, and with circuits built as upkeep | 96% | 48% | 92% | 92% | 99% | 253 | 8.2 s | 0.7 s | 18 s |
+
+Each row under the gate turns off one thing, by a switch that was not kept. The order gains most, refusals bound the waits, and booked fills keep the refreshes in time. Upkeep's quarter was not measured apart.
+**The programs' third is paid by people:** without it half as many of theirs are refused, and nearly no program is answered.
+Hedges caused nearly all runs that missed a circuit, 2,438 against 5. So booked work is now hedged only at two and a half times its siblings' time, unless it is light and there is time to spare. Then the last eighth is hedged early.
 
 ## In the simulation
 
 Seed 0. The slower nodes can do 20 scans of 50 ms a second.
 
-SIMFIGURES
+| | Answered | The longest wait |
+|---|--:|--:|
+| People with 46% of the time and a burst, beside programs with 20% | all of both | 2.2 s; 0.13 s |
+| People beside a flood of scans of 4, 50 or 600 ms | all of the people's | 1.1, 0.9 and 1.6 s |
+| People beside a scan of 8 s every second | all of the people's | 0.7 s |
+| 60 a second through **1,000 coordinators,** while the gate is cut off; pauses; dies | 368; 371; 369 of a possible 360, and the line that drains | 1.7 s |
+| … and a modest user beside them | all 120 | 0.7 s |
+
+That cluster has 16 shards, so most of its nodes only coordinate and relay. The slow machines of `shedding.rs` are relieved by hedges.
 
 ## What was wrong this time
 
