@@ -3,6 +3,7 @@
 use algebra::{Edit, Edited, JoinKind, PRESENT, Plan, Vary, build, with_parameters};
 use exact::{Columns, Expr, Result};
 
+use crate::partners::between;
 use crate::pass::{Pass, Probe};
 use crate::scene::{Scene, View};
 
@@ -20,6 +21,8 @@ pub enum Cause {
 
 #[derive(Default)]
 pub struct Altered {
+    /// What the node makes its rows of.
+    pub wanted: Columns,
     /// Those whose values may differ in a row of the source that stays.
     pub columns: Columns,
     /// Whether such a row may give more or fewer rows.
@@ -30,10 +33,8 @@ pub struct Altered {
 }
 
 impl Altered {
-    /// `read` is what the node makes its rows of.
-    pub fn of(pass: &Pass, read: &Columns, scene: &Scene) -> Result<Altered> {
-        let mut altered = Altered::default();
-        let read = pass.steps.iter().fold(read.clone(), |read, step| &read | &step.operator.reads());
+    pub fn of(pass: &Pass, wanted: &Columns, scene: &Scene) -> Result<Altered> {
+        let (mut altered, read) = (Altered { wanted: wanted.clone(), ..Altered::default() }, pass.read_from(0, wanted));
         if let Some(change) = scene.change(pass.from) {
             altered.columns = change.altered.clone();
             altered.causes.extend(altered.is_among(&read).then_some(Cause::Source));
@@ -89,26 +90,27 @@ impl Altered {
     /// Tells whether its link holds.
     fn probe(&mut self, (at, probe): (usize, &Probe), read: &Columns, has_new_parameter: bool, scene: &Scene) -> bool {
         let (change, right) = (scene.change(probe.right), &scene.nodes[probe.right]);
-        let (has_gone, has_tail) = change.map_or((false, false), |it| (!it.gone.is_empty(), it.tail.rows > 0));
+        let (has_gone, has_tail) = (change.is_some_and(|it| !it.gone.is_empty()), probe.has_new_candidates(scene));
         self.columns.extend(change.iter().flat_map(|change| &change.altered));
         let is_altered = |expr: &Expr| self.is_among(&expr.columns());
         let has_other_keys = probe.keys.iter().any(|key| is_altered(&key.left) || is_altered(&key.right));
-        let has_other_tests = probe.rest.iter().any(is_altered);
-        // A test of existence may have further partners, of which the link knows nothing.
-        let is_link_lost = probe.link.as_ref().is_some_and(|link| link.has_all_tested)
-            && (has_other_tests || (has_gone && probe.kind.is_existence_test()));
+        let has_other_order = right.first_match.as_ref().is_some_and(|first| self.is_among(&first.deciding));
+        let has_other_tests = has_other_order || probe.rest.iter().any(is_altered);
+        // A test of existence or a first match may have further partners, of which the link knows nothing.
+        let is_link_lost = (probe.takes_first || probe.link.as_ref().is_some_and(|link| link.has_all_tested))
+            && (has_other_tests || (has_gone && (probe.takes_first || probe.kind.is_existence_test())));
         let has_other_partners = has_tail || has_new_parameter || has_other_keys || is_link_lost;
         let has_other_matches = has_other_partners || has_gone || has_other_tests;
         match probe.kind {
             JoinKind::Mark(column) => self.columns.extend(has_other_matches.then_some(column)),
             kind => {
-                self.has_membership |= has_other_matches;
+                self.has_membership |= has_other_matches && !(probe.takes_first && kind == JoinKind::Left);
                 if has_other_partners || (has_other_matches && kind == JoinKind::Left) {
                     self.columns.extend(right.columns.iter().copied().chain([right.number]));
                 }
             }
         }
-        if has_gone || has_tail || change.is_some_and(|change| !change.altered.is_disjoint(read)) {
+        if has_gone || has_tail || has_other_order || change.is_some_and(|change| !change.altered.is_disjoint(read)) {
             self.causes.push(Cause::Partner(at));
         }
         probe.link.is_some() && !has_other_partners
@@ -119,9 +121,8 @@ impl Altered {
 fn parameter_cause(at: usize, operator: &Plan, expr: &Expr, scene: &Scene) -> Result<Cause> {
     let [old, new] = [View::Before, View::After].map(|view| with_parameters(expr, &scene.edits(view).parameters));
     Ok(match operator {
-        Plan::Filter { .. } | Plan::Extend { .. } if !expr.ty().has_synonyms() => {
-            Cause::Holds(at, build::not(build::same(old?, new?)))
-        }
+        Plan::Filter { .. } => Cause::Holds(at, Expr::all(between(&[old?], &[new?]))),
+        Plan::Extend { .. } if !expr.ty().has_synonyms() => Cause::Holds(at, build::not(build::same(old?, new?))),
         _ => Cause::Unknown,
     })
 }

@@ -6,6 +6,7 @@ use arrow::buffer::BooleanBuffer;
 use exact::{Column, Columns, Vector, lanes};
 use term_executor::factored::Table;
 
+use crate::shared::new_names;
 use crate::values::{ascending, differing, overwritten};
 
 /// New values for more than one row in so many are kept as whole columns.
@@ -44,6 +45,34 @@ impl Change {
     /// The same change to rows that have further columns.
     pub fn of(&self, base: &Table) -> Change {
         Change { base: base.clone(), ..self.clone() }
+    }
+
+    /// The same change to some of its columns, each under a new name.
+    pub fn renamed(&self, base: &Table, names: &[(Column, Column)]) -> Change {
+        let copies = |patch: &Patch| {
+            Vec::from_iter(new_names(names, patch.column).into_iter().map(|column| Patch { column, ..patch.clone() }))
+        };
+        let patches = Vec::from_iter(self.patches.iter().flat_map(copies));
+        Change {
+            base: base.clone(),
+            altered: patches.iter().map(|patch| patch.column).collect(),
+            rows: self.rows_in(&names.iter().map(|(old, _)| *old).collect()),
+            gone: self.gone.clone(),
+            tail: self.tail.renamed(&|column| new_names(names, column)),
+            patches,
+        }
+    }
+
+    /// Those of its [rows](Change::rows) that differ in any of these columns.
+    pub fn rows_in(&self, columns: &Columns) -> Vec<u32> {
+        if self.altered.is_subset(columns) {
+            return self.rows.clone();
+        }
+        let differ = |patch: &Patch| match &patch.some {
+            Some((rows, _)) => rows.clone(),
+            None => lanes::set_places(&differing(&self.base.vector(patch.column), &self.whole_of(patch))),
+        };
+        ascending(Vec::from_iter(self.patches(columns).map(differ)).concat(), self.base.rows)
     }
 
     pub fn count(&self) -> usize {

@@ -21,9 +21,11 @@
 //! | a window | its order and partitions | `window` |
 //! | either of those with a row for nearly every term | only what comes of it, by the key of the terms' runs | `units` |
 //! | the first rows in an order | the order of all | `first` |
+//! | a copy of a part that the plan has twice | nothing: it has that part's rows, under other names | `shared` |
+//! | a recursion | a node for each round | `rounds` |
 //! | anything else | nothing: it is run whole if an input has changed | `scene` |
 //!
-//! A pass also keeps each source row's partner in a join (`link`). The term executor does all the computing, so a pass is a small
+//! A pass also keeps each source row's partner in a join (`link`, `joins`), or the first of its candidates (`first_match`). The term executor does all the computing, so a pass is a small
 //! plan over frames, in which kept numbers stand for the keys that a scenario has not altered.
 //!
 //! When the terms themselves change, a circuit stays as it is and keeps a backlog (`follow`).
@@ -36,16 +38,23 @@
 mod altered;
 mod change;
 mod first;
+mod first_match;
 mod follow;
 mod groups;
+mod joins;
 mod leaf;
 mod link;
 mod marks;
 mod node;
+mod partners;
 mod pass;
+mod ranks;
 mod report;
+mod rounds;
 mod rows;
+mod rule;
 mod scene;
+mod shared;
 mod tables;
 mod totals;
 mod units;
@@ -60,6 +69,7 @@ use term_executor::{Batch, Inputs, Limits};
 pub use self::follow::{Backlog, Drift, Need};
 use self::node::Node;
 pub use self::report::{Report, Work};
+pub use self::rule::Rule;
 
 /// Immutable, so any number of scenarios may use it at once.
 pub struct Circuit {

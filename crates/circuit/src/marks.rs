@@ -6,17 +6,17 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use algebra::{JoinKind, Plan, prune, with_parameters};
+use algebra::{Plan, prune};
 use arrow::buffer::ScalarBuffer;
 use exact::{Columns, Expr, Result};
 use term_executor::Inputs;
 use term_executor::factored::{Reached, RowSet, Table};
 
 use crate::altered::{Altered, Cause};
-use crate::node::{Node, Part, scan, source_of};
-use crate::pass::{Pass, Picked, Probe, Way};
+use crate::node::{Node, Part};
+use crate::pass::{Pass, Picked, Way};
 use crate::scene::{Scene, View};
-use crate::values::{ascending, bits_of};
+use crate::values::ascending;
 
 /// A source of so few rows is run whole sooner than it is searched.
 const SEARCHED_ROWS_MIN: usize = 512;
@@ -26,8 +26,6 @@ const GAP_COST: usize = 24;
 const NEAR_ROWS_MAX: u32 = 64;
 /// Rows are scattered if each strip that has any has fewer on average.
 const DENSE_STRIP_ROWS_MIN: usize = 12;
-/// The values of so few changed partners are written into a join's conditions, which mostly leaves little of those.
-const SPELLED_PARTNERS_MAX: usize = 2;
 
 /// Some of a node's rows, by part. With the last copy that was made of them, if they are stored terms.
 #[derive(Clone)]
@@ -167,8 +165,11 @@ impl Pass {
         for cause in &altered.causes {
             let own = match cause {
                 Cause::Holds(at, condition) => self.where_holds(*at, condition, scene),
-                Cause::Partner(at) => self.with_changed_partner(*at, altered.links[*at], scene),
-                _ => Ok(Marks::of_rows(from, scene.change(self.from).map_or(&[], |change| &change.rows))),
+                Cause::Partner(at) => self.with_changed_partner(*at, altered, scene),
+                _ => {
+                    let read = self.read_from(0, &altered.wanted);
+                    Ok(Marks::of_rows(from, &scene.change(self.from).map_or(vec![], |change| change.rows_in(&read))))
+                }
             };
             marks = match own {
                 // It may have been tested on rows that never come so far.
@@ -182,57 +183,15 @@ impl Pass {
         Ok(marks)
     }
 
-    fn where_holds(&self, at: usize, condition: &Expr, scene: &mut Scene) -> Result<Marks> {
+    pub fn where_holds(&self, at: usize, condition: &Expr, scene: &mut Scene) -> Result<Marks> {
         let links = self.links();
         let way = Way { view: View::Before, links: &links[..at], numbering: None };
         let rows = self.slice(at, condition.columns(), way, scene)?;
         self.reached(rows.filter(vec![condition.clone()]), way, Inputs::new(), scene)
     }
 
-    fn with_changed_partner(&self, at: usize, is_linked: bool, scene: &mut Scene) -> Result<Marks> {
-        let (Plan::Join { right, on, .. }, Some(probe)) = (&self.steps[at].operator, &self.steps[at].probe) else {
-            unreachable!("it is a join")
-        };
-        if is_linked {
-            return self.linked_to_changed(probe, scene);
-        }
-        let (links, read): (_, Columns) = (self.links(), on.iter().flat_map(Expr::columns).collect());
-        let way = Way { view: View::Before, links: &links[..at], numbering: None };
-        let matches_alike =
-            scene.change(probe.right).is_some_and(|it| it.altered.is_disjoint(&read) && it.tail.rows == 0);
-        let views = if matches_alike { &[View::Before][..] } else { &[View::Before, View::After] };
-        let given = scene.changed_only(probe.right, views);
-        if !probe.rest.is_empty()
-            && scene.change(probe.right).is_some_and(|change| change.count() <= SPELLED_PARTNERS_MAX)
-        {
-            let rows = scene.run(scan(source_of(probe.right), right.columns()), View::Before, given)?;
-            let mut marks = Marks::none(&scene.nodes[self.from]);
-            for row in 0..rows.rows {
-                let mut value = |part: &Expr| match *part {
-                    Expr::Column(own) if rows.has(own) => Some(Expr::Literal(rows.vector(own).value(row), own.ty)),
-                    _ => None,
-                };
-                let mut all = with_parameters(&Expr::all(on.clone()), &scene.edits(View::Before).parameters)?;
-                all.replace(&mut value);
-                marks = marks.or(&self.where_holds(at, &all.simplify()?, scene)?);
-            }
-            return Ok(marks);
-        }
-        let changed = scan(source_of(probe.right), right.columns());
-        let matching = self.slice(at, read, way, scene)?.join(JoinKind::Semi, changed, on.clone());
-        let matching = scene.edits(View::Before).fill_operator(matching, &mut scene.fresh)?;
-        self.reached(matching, way, given, scene)
-    }
-
-    fn linked_to_changed(&self, probe: &Probe, scene: &mut Scene) -> Result<Marks> {
-        let (from, change) = (&scene.nodes[self.from], scene.change(probe.right).expect("it has changed"));
-        let changed = bits_of(&[&change.rows[..], &change.gone].concat(), scene.nodes[probe.right].rows());
-        let link = probe.link.as_ref().expect("it is linked");
-        Ok(Marks::from_iter((0..from.parts.len()).map(|part| link.leading_to(part, &changed))).and(&Marks::all(from)))
-    }
-
     /// The rows of the source that give the plan any row.
-    fn reached(&self, plan: Plan, way: Way, given: Inputs, scene: &mut Scene) -> Result<Marks> {
+    pub fn reached(&self, plan: Plan, way: Way, given: Inputs, scene: &mut Scene) -> Result<Marks> {
         let from = &scene.nodes[self.from];
         let plan = prune(plan.keep(vec![from.number]));
         let inputs = self.inputs(&plan, Picked::Marked(&Marks::all(from)), way, given, scene)?;

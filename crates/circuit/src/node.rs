@@ -8,9 +8,12 @@ use term_executor::factored::{RowSet, StoredColumn, Table, numbers};
 
 use crate::change::Change;
 use crate::first::First;
+use crate::first_match::{FirstMatch, Premise};
 use crate::groups::Groups;
 use crate::leaf::Leaf;
 use crate::rows::Rows;
+use crate::rule::Rule;
+use crate::tables::columns_of;
 use crate::units::Units;
 use crate::window::Partitions;
 
@@ -28,6 +31,8 @@ pub struct Node {
     pub columns: Vec<Column>,
     /// Its rows at the baseline, unless they are stored terms.
     pub table: Option<Table>,
+    /// The columns there that are an input's own, whose rows have the same numbers.
+    pub borrowed: Columns,
     /// Or the terms, if they have been sorted.
     pub leaf: Option<Leaf>,
     /// The name of its rows' numbers.
@@ -35,8 +40,12 @@ pub struct Node {
     /// A table is one part, and so is each segment of terms.
     pub parts: Vec<Part>,
     pub kind: Kind,
-    /// Whether it is a search's pairs or one of their sides, so that it can never be [replaced](Now::Replaced).
+    /// Whether others know its rows by their numbers, or read them under other names, so that it can never be [replaced](Now::Replaced).
     pub is_referred_to: bool,
+    /// Present if the join whose right side it is takes only each row's first partner.
+    pub first_match: Option<FirstMatch>,
+    /// The one that it was made for.
+    pub rule: Option<Rule>,
 }
 
 pub struct Part {
@@ -56,6 +65,9 @@ pub enum Kind {
     Window(Box<Partitions>),
     First(First),
     Units(Box<Units>),
+    /// Columns of its input, each under a new name.
+    Copy(Vec<(Column, Column)>),
+    Premise(Box<Premise>),
 }
 
 /// A node's rows under a scenario.
@@ -108,6 +120,9 @@ impl Node {
             parts,
             kind,
             is_referred_to: false,
+            borrowed: Columns::new(),
+            first_match: None,
+            rule: None,
         }
     }
 
@@ -140,9 +155,11 @@ impl Node {
             Kind::Window(partitions) => partitions.size_bytes(),
             Kind::First(first) => first.size_bytes(),
             Kind::Units(units) => units.size_bytes(),
+            Kind::Copy(_) | Kind::Premise(_) => 0,
         };
         let part = |part: &Part| packed_bytes(&part.numbers) + size_of_val(&part.live.strips[..]);
-        own + self.table.as_ref().map_or(0, Table::size_bytes) + self.parts.iter().map(part).sum::<usize>()
+        let kept = |table: &Table| table.project(&(&columns_of(table) - &self.borrowed)).size_bytes();
+        own + self.table.as_ref().map_or(0, kept) + self.parts.iter().map(part).sum::<usize>()
     }
 }
 
@@ -160,6 +177,8 @@ impl Kind {
             Kind::Window(_) => "window",
             Kind::First(_) => "first rows",
             Kind::Units(_) => "by units",
+            Kind::Copy(_) => "copy",
+            Kind::Premise(_) => "repeated keys",
         }
     }
 }

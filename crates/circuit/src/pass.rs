@@ -51,7 +51,11 @@ pub struct Probe {
     pub index_bytes: usize,
     /// Whether no two rows there have the same.
     pub is_unique: bool,
+    /// Whether it is a [first match](crate::first_match).
+    pub takes_first: bool,
     pub link: Option<Link>,
+    /// With a link by the keys alone: those of the source's rows that have no partner.
+    pub lonely: Option<Arc<Index>>,
 }
 
 /// One way to run a pass.
@@ -94,7 +98,9 @@ impl Step {
     /// Whether it may make several rows of one, at the baseline.
     pub fn fans_out(&self) -> bool {
         match &self.probe {
-            Some(probe) => !probe.is_unique && probe.link.is_none() && !probe.kind.is_existence_test(),
+            Some(probe) => {
+                !probe.is_unique && probe.link.is_none() && !probe.kind.is_existence_test() && !probe.takes_first
+            }
             None => matches!(self.operator, Plan::Series { .. }),
         }
     }
@@ -139,7 +145,7 @@ impl Pass {
             None if way.links.get(at) == Some(&true) => return Ok(input),
             _ => self.steps[at].over(input),
         };
-        scene.edits(way.view).fill_operator(operator, &mut scene.fresh)
+        scene.fill(operator, way.view, Some(scene.nodes[self.from].number))
     }
 
     /// All its steps.
@@ -199,9 +205,9 @@ impl Pass {
         let source = self.scan(way, scene);
         let step = |plan: Plan, at: usize| match &self.steps[at] {
             Step { operator: Plan::Join { kind: JoinKind::Inner, right, on, .. }, probe: Some(probe) } => {
-                let keys = on.iter().filter(|condition| !probe.rest.contains(condition)).cloned().collect();
+                let keys = on.iter().filter(|it| probe.takes_first || !probe.rest.contains(it)).cloned().collect();
                 let join = plan.join(JoinKind::Left, (**right).clone(), keys);
-                scene.edits(way.view).fill_operator(join, &mut scene.fresh)
+                scene.fill(join, way.view, Some(scene.nodes[self.from].number))
             }
             _ => self.step(at, plan, way, scene),
         };
@@ -405,7 +411,7 @@ impl Pass {
                 scene,
             );
         }
-        pairs = scene.edits(View::Before).fill_operator(pairs, &mut scene.fresh)?;
+        pairs = scene.fill(pairs, View::Before, Some(from.number))?;
         let (pairs, mut partners) = (prune(pairs.keep(vec![from.number, partner])), vec![ABSENT; from.end()]);
         let parts = (0..from.parts.len()).map(|part| Marks::of_part(from, part));
         for marks in [Marks::sample(from)].into_iter().chain(parts) {

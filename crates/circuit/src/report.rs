@@ -1,8 +1,10 @@
 //! What a circuit has done for one scenario.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use term_executor::Trace;
 
@@ -28,6 +30,8 @@ pub struct Work {
     pub recomputed: u64,
     /// How many of its own differ, have gone or are new. None if they were given up, and the plan computes them where they are read.
     pub changed: Option<u64>,
+    /// The names of the [rules](crate::Rule) that it has used.
+    pub rules: BTreeSet<String>,
     pub took: Duration,
 }
 
@@ -44,6 +48,7 @@ impl Report {
             own.rows += work.rows;
             own.recomputed += work.recomputed;
             own.changed = own.changed.zip(work.changed).map(|(own, other)| own + other);
+            own.rules.extend(work.rules);
             own.took += work.took;
         }
         self.work.sort_by_key(|work| work.node);
@@ -52,13 +57,14 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for Work { node, kind, rows, recomputed, changed, took } in &self.work {
+        for Work { node, kind, rows, recomputed, changed, rules, took } in &self.work {
             write!(f, "Node {node}, {kind}, {rows} rows: ")?;
             match changed {
                 Some(changed) => write!(f, "{recomputed} recomputed, {changed} changed")?,
                 None => f.write_str("left to its reader")?,
             }
-            writeln!(f, ", {:.2} ms", took.as_secs_f64() * 1e3)?;
+            write!(f, ", {:.2} ms", took.as_secs_f64() * 1e3)?;
+            if rules.is_empty() { writeln!(f) } else { writeln!(f, " ({})", rules.iter().join(", ")) }?;
         }
         Ok(())
     }

@@ -11,9 +11,11 @@ use term_executor::factored::Table;
 
 use crate::altered::Altered;
 use crate::change::Change;
+use crate::groups::Passing;
 use crate::marks::Marks;
-use crate::node::Node;
-use crate::pass::{Pass, Picked, Way};
+use crate::node::{Node, NodeId};
+use crate::pass::{Pass, Picked, Step, Way};
+use crate::rule::Rule;
 use crate::scene::{Scene, View};
 use crate::tables::joined;
 
@@ -29,6 +31,7 @@ struct Branch {
     first: u32,
     /// They ascend. None if each row of the source has given one.
     origins: Option<Vec<u64>>,
+    passing: Option<Passing>,
 }
 
 /// The numbers of the partners that tell apart the rows which one source row gives.
@@ -69,23 +72,42 @@ impl Rows {
             let (from, links) = (&scene.nodes[pass.from], pass.links());
             let way = Way { view: View::Before, links: &links, numbering: None };
             let (table, origins) = run(&pass, &Marks::all(from), way, columns, scene)?;
+            let passing = Passing::find(&pass, scene)?.map(|verdicts| Passing::new(verdicts, from));
             let is_one_each =
                 origins.len() == from.end() && (0..).zip(&origins).all(|(row, it)| *it == row << u32::BITS);
-            branches.push(Branch { pass, first, origins: (!is_one_each).then_some(origins) });
+            branches.push(Branch { pass, first, origins: (!is_one_each).then_some(origins), passing });
             first += table.rows as u32;
             tables.push(table);
         }
         Ok((joined(tables, columns), Rows(branches)))
     }
 
+    /// Its source, if that is in memory and has given it just one row for each of its own.
+    pub fn mirrored(&self, nodes: &[Node]) -> Option<NodeId> {
+        let [Branch { pass, origins: None, .. }] = &self.0[..] else { return None };
+        Some(pass.from).filter(|from| nodes[*from].table.is_some() && !pass.steps.iter().any(Step::fans_out))
+    }
+
     pub fn patch(&self, node: &Node, scene: &mut Scene) -> Result<Change> {
         let columns: Columns = node.columns.iter().copied().collect();
         let (mut change, mut tails) = (Change::none(node.base()), vec![]);
         for branch @ Branch { pass, .. } in &self.0 {
-            let altered = Altered::of(pass, &columns, scene)?;
+            let mut own = &columns - &node.borrowed;
+            let mut altered = Altered::of(pass, &own, scene)?;
+            match scene.change(pass.from).filter(|_| !node.borrowed.is_empty()) {
+                _ if altered.has_membership && own != columns => {
+                    (altered, own) = (Altered::of(pass, &columns, scene)?, columns.clone())
+                }
+                Some(below) => {
+                    change = below.renamed(node.base(), &Vec::from_iter(node.borrowed.iter().map(|it| (*it, *it))));
+                    change.gone.clear();
+                    scene.note(Rule::HandedOn);
+                }
+                None => {}
+            }
             let marks = pass.marks(&altered, MARKED_SHARE_MAX, scene)?;
             if marks.count() > 0 {
-                tails.push(branch.patch(&mut change, &marks, &altered, &columns, scene)?);
+                tails.push(branch.patch(&mut change, &marks, &altered, &own, scene)?);
             }
             if pass.has_tail(scene) {
                 let plan = pass.plan(Way::BY_VALUE, scene)?.keep(node.columns.clone());
@@ -98,7 +120,8 @@ impl Rows {
 
     pub fn size_bytes(&self) -> usize {
         let origins = |branch: &Branch| branch.origins.as_ref().map_or(0, |origins| size_of_val(&origins[..]));
-        self.0.iter().map(|branch| branch.pass.size_bytes() + origins(branch)).sum()
+        let passing = |branch: &Branch| branch.passing.as_ref().map_or(0, Passing::size_bytes);
+        self.0.iter().map(|branch| branch.pass.size_bytes() + origins(branch) + passing(branch)).sum()
     }
 }
 
@@ -119,11 +142,16 @@ impl Branch {
         let compared = if are_origins_sure { columns & &altered.columns } else { columns.clone() };
         let computed = if altered.has_membership { columns } else { &compared };
 
+        let (from, mut marks, mut links) = (&scene.nodes[pass.from], marks.clone(), altered.links.clone());
+        if let Some(passing) = self.passing.as_ref().filter(|passing| passing.holds(pass, altered, scene)) {
+            passing.apply(&mut marks, &mut links, from);
+            scene.note(Rule::KnownToPass);
+        }
+        let (old_rows, old) = self.rows_from(&marks.rows(from));
         let staying = marks.without(&pass.gone(scene));
-        let way = Way { view: View::After, links: &altered.links, numbering: None };
-        let (now, new) = run(pass, &staying, way, computed, scene)?;
+        let (now, new) =
+            run(pass, &staying, Way { view: View::After, links: &links, numbering: None }, computed, scene)?;
         scene.recomputed += staying.count();
-        let (old_rows, old) = self.rows_from(&marks.rows(&scene.nodes[pass.from]));
 
         let (mut kept, mut places, mut added) = (vec![], vec![], vec![]);
         if old == new {

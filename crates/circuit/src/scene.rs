@@ -1,5 +1,6 @@
 //! One scenario on its way through the nodes.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use algebra::{Edits, Fresh, Plan, Source, Thresholds, prune};
@@ -11,6 +12,7 @@ use crate::change::{Change, difference};
 use crate::marks::Marks;
 use crate::node::{Kind, Node, NodeId, Now, node_of, source_of};
 use crate::report::{Report, Work};
+use crate::rule::Rule;
 use crate::tables::{frame_of, joined};
 
 /// A node that is run whole is compared with its baseline if that has no more rows. A larger one is left to its reader.
@@ -34,6 +36,8 @@ pub struct Scene<'a> {
     pub runner: Runner,
     /// How many rows of its inputs the present node has computed again.
     pub recomputed: usize,
+    /// Those that it has used.
+    rules: BTreeSet<Rule>,
     work: Vec<Work>,
 }
 
@@ -46,7 +50,22 @@ impl<'a> Scene<'a> {
         limits: Limits,
     ) -> Scene<'a> {
         let runner = Runner::new(limits);
-        Scene { nodes, baseline, edits, leaves, now: vec![], fresh, runner, recomputed: 0, work: vec![] }
+        Scene {
+            nodes,
+            baseline,
+            edits,
+            leaves,
+            now: vec![],
+            fresh,
+            runner,
+            recomputed: 0,
+            rules: BTreeSet::new(),
+            work: vec![],
+        }
+    }
+
+    pub fn note(&mut self, rule: Rule) {
+        self.rules.insert(rule);
     }
 
     pub fn thresholds(&self) -> Thresholds {
@@ -96,6 +115,7 @@ impl<'a> Scene<'a> {
         }
         let began = Instant::now();
         let patched = match &node.kind {
+            Kind::Copy(names) => self.change(node.inputs[0]).map(|change| change.renamed(node.base(), names)),
             _ if node.inputs.iter().any(|input| self.has_lost_its_numbers(*input)) => None,
             Kind::Terms | Kind::Plain => None,
             Kind::Rows(rows) => Some(rows.patch(node, self)?),
@@ -103,6 +123,7 @@ impl<'a> Scene<'a> {
             Kind::Window(partitions) => partitions.patch(node, self)?,
             Kind::Units(units) => units.patch(node, self)?,
             Kind::First(first) => Some(first.patch(node, self)?),
+            Kind::Premise(premise) => premise.patch(node, self)?,
         };
         let now = patched.map_or_else(|| self.run_whole(node), |change| Ok(change.into()))?;
         let changed = match &now {
@@ -110,7 +131,10 @@ impl<'a> Scene<'a> {
             now => Some(now.change().map_or(0, Change::count) as u64),
         };
         let (kind, recomputed) = (node.kind.name().into(), std::mem::take(&mut self.recomputed) as u64);
-        self.work.push(Work { node: id, kind, rows: node.rows() as u64, recomputed, changed, took: began.elapsed() });
+        let rules =
+            std::mem::take(&mut self.rules).into_iter().chain(node.rule).map(|rule| rule.name().into()).collect();
+        let (rows, took) = (node.rows() as u64, began.elapsed());
+        self.work.push(Work { node: id, kind, rows, recomputed, changed, rules, took });
         self.now.push(now);
         Ok(())
     }
@@ -129,9 +153,12 @@ impl<'a> Scene<'a> {
         &self.work
     }
 
-    /// Whether it has been replaced, or has many rows and most of them are new.
+    /// Whether it has been replaced, has many rows and most of them are new, or is a premise that is broken.
     fn has_lost_its_numbers(&self, id: NodeId) -> bool {
-        let rows = self.nodes[id].rows().max(self.thresholds().shrink(COMPARED_ROWS_MAX));
+        let rows = match self.nodes[id].kind {
+            Kind::Premise(_) => 0,
+            _ => self.nodes[id].rows().max(self.thresholds().shrink(COMPARED_ROWS_MAX)),
+        };
         matches!(self.now[id], Now::Replaced(_)) || self.change(id).is_some_and(|change| change.tail.rows * 2 > rows)
     }
 
@@ -148,14 +175,13 @@ impl<'a> Scene<'a> {
 
     /// An open plan as an ordinary one, which reads no node that has been replaced.
     pub fn whole(&mut self, plan: &Plan, view: View) -> Result<Plan> {
-        let edits = self.edits(view);
         plan.clone().rewrite(&mut |operator| match &operator {
             Plan::Scan { source, .. }
                 if let Some(Now::Replaced(rows)) = node_of(source).and_then(|id| self.now.get(id)) =>
             {
                 Ok(rows.clone())
             }
-            _ => edits.fill_operator(operator, &mut self.fresh),
+            _ => self.fill(operator, view, None),
         })
     }
 
@@ -283,7 +309,8 @@ impl<'a> Scene<'a> {
             return Err(Error::new(Code::OUT_OF_MEMORY, "the plan is too large to evaluate in memory"));
         };
         let (nodes, rows, kind) = (self.nodes.len(), answer.batch.rows as u64, "the result".into());
-        self.work.push(Work { node: nodes, kind, rows, recomputed: rows, changed: Some(0), took: began.elapsed() });
+        let (rules, took) = (BTreeSet::new(), began.elapsed());
+        self.work.push(Work { node: nodes, kind, rows, recomputed: rows, changed: Some(0), rules, took });
         self.runner.trace.add(answer.trace);
         Ok((answer.batch, Report { nodes, work: self.work, trace: self.runner.trace }))
     }

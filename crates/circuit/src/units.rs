@@ -3,7 +3,7 @@
 //! The terms lie in runs by a key, such as the customer, that no partition or group spans. The rows with one value of that key are a
 //! *unit*. Only what comes out above the operator is kept, unit by unit, and a unit with any marked row is run again whole.
 
-use algebra::{Fresh, JoinKind, Plan, Source, build};
+use algebra::{Fresh, JoinKind, Plan, Source, Thresholds, build};
 use exact::{Column, Columns, Result, lanes};
 use keys::index::Index;
 use keys::ranks::ABSENT;
@@ -14,18 +14,22 @@ use crate::altered::Altered;
 use crate::change::{Change, unmatched};
 use crate::link::Link;
 use crate::marks::Marks;
-use crate::node::{Node, PASS_SOURCE, node_of, scan, source_of};
+use crate::node::{Kind, Node, PASS_SOURCE, node_of, scan, source_of};
 use crate::pass::{Pass, Picked, Way, scanned};
+use crate::rule::Rule;
 use crate::scene::{Scene, View, computed};
 use crate::tables::joined;
 use crate::values::{ascending, bits_of, index, index_bytes, look_up};
 
 /// The whole plan is run once this share of a source's rows is in touched units.
 const TOUCHED_SHARE_MAX: f64 = 0.6;
+/// So many terms are worth units even if they are copied.
+const COPIED_TERMS_MIN: usize = 1 << 18;
 /// The keys of the units that are run.
 const TOUCHED: Source = PASS_SOURCE;
 
 /// What lies below the operator.
+#[derive(Clone)]
 pub struct Within {
     pub key: Column,
     pub passes: Vec<Pass>,
@@ -42,6 +46,10 @@ pub struct Units {
     index: Index,
     /// By unit, its first row in the node, and lastly the number of rows.
     starts: Vec<u32>,
+}
+
+pub fn has_many_terms(node: &Node, thresholds: Thresholds) -> bool {
+    matches!(node.kind, Kind::Terms) && (node.table.is_none() || node.rows() >= thresholds.shrink(COPIED_TERMS_MIN))
 }
 
 /// The operator's input, in the form from which [`Units::build`] tells where it ends.
@@ -102,7 +110,8 @@ impl Units {
         for (pass, link) in &self.passes {
             let (altered, from) = (Altered::of(pass, &read, scene)?, &scene.nodes[pass.from]);
             let marks = pass.marks(&altered, TOUCHED_SHARE_MAX, scene)?;
-            if from.table.is_none() && marks.count() == from.rows() {
+            let has_many = has_many_terms(from, scene.thresholds());
+            if has_many && marks.count() == from.rows() {
                 return Ok(None);
             }
             let (links, own) = (pass.links(), link.as_ref().map(|link| link.partners_of(&marks)));
@@ -121,7 +130,7 @@ impl Units {
             if pass.has_tail(scene) {
                 found.extend(keys_of(pass, self.key, Picked::Tail, Way::BY_VALUE, scene)?);
             }
-            runs.extend(link.as_ref().filter(|_| from.table.is_none()).map(|link| (pass, link, marks)));
+            runs.extend(link.as_ref().filter(|_| has_many).map(|link| (pass, link, marks)));
         }
         let found = distinct(found, self.key);
         units.extend(look_up(&self.index, &found, &[self.key]).into_iter().filter(|unit| *unit != ABSENT));
@@ -152,12 +161,34 @@ impl Units {
         given.insert(TOUCHED, computed(vec![keys.into()], &touched));
         let now = scene.run(plan, View::After, given)?;
 
-        let old =
-            Vec::from_iter(units.iter().flat_map(|unit| self.starts[*unit as usize]..self.starts[*unit as usize + 1]));
-        let (gone, new) = unmatched(&node.base().take(&old), &now, &node.columns.iter().copied().collect());
-        let mut change = Change::none(node.base());
-        (change.gone, change.tail) = (lanes::take(&old, &gone, 0).to_vec(), now.take(&new));
-        Ok(Some(change))
+        scene.note(Rule::Units);
+        Ok(Some(self.change(node, &units, &now)))
+    }
+
+    /// From the rows that these units have `now`, and any new ones. A unit that has as many as it had mostly has them in the same order.
+    fn change(&self, node: &Node, units: &[u32], now: &Table) -> Change {
+        let (found, mut order) = (look_up(&self.index, now, &[self.key]), Vec::from_iter(0..now.rows as u32));
+        order.sort_by_key(|row| found[*row as usize]);
+        let [mut kept, mut places, mut old, mut new] = [const { vec![] }; 4];
+        let mut rest = &order[..];
+        for &unit in units {
+            let earlier = rest.iter().take_while(|row| found[**row as usize] < unit).count();
+            new.extend(rest.split_off(..earlier).expect("it has so many"));
+            let count = rest.iter().take_while(|row| found[**row as usize] == unit).count();
+            let (had, has) = (self.starts[unit as usize]..self.starts[unit as usize + 1], rest.split_off(..count));
+            let (rows, own) = if had.len() == count { (&mut kept, &mut places) } else { (&mut old, &mut new) };
+            rows.extend(had);
+            own.extend(has.expect("it has so many"));
+        }
+        new.extend(rest);
+        let (mut change, others) = (Change::none(node.base()), now.take(&new));
+        change.compare(
+            &kept,
+            node.columns.iter().filter(|_| !kept.is_empty()).map(|it| (*it, now.vector_at(*it, &places))),
+        );
+        let (gone, new) = unmatched(&node.base().take(&old), &others, &node.columns.iter().copied().collect());
+        (change.gone, change.tail) = (lanes::take(&old, &gone, 0).to_vec(), others.take(&new));
+        change
     }
 
     pub fn size_bytes(&self) -> usize {

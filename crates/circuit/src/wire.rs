@@ -1,63 +1,64 @@
 //! Cuts an open plan into nodes and passes, from its leaves up, and computes each node's baseline as it goes.
 
-use std::sync::Arc;
-
-use algebra::{Edits, Fresh, JoinKey, JoinKind, Plan, Source, join_keys, prune, with_parameters, without_distinct};
-use exact::{Aggregate, Code, Column, Columns, Error, Expr, Fold, Function, Result, Type, Value};
+use algebra::{Edits, Fresh, JoinKind, Plan, Source, without_distinct};
+use exact::{Aggregate, Code, Column, Columns, Error, Expr, Fold, Result, Value};
 use itertools::Itertools;
-use keys::index::Index;
 use term_executor::factored::Table;
 use term_executor::{Inputs, Limits};
 
 use crate::Circuit;
 use crate::first::First;
+use crate::first_match::Shape;
 use crate::groups::Groups;
-use crate::link::Link;
+use crate::joins::KnownIndex;
 use crate::marks::Marks;
-use crate::node::{Kind, Node, NodeId, Part, scan, source_of};
-use crate::pass::{Pass, Picked, Probe, Step, Way};
+use crate::node::{Kind, Node, NodeId, Part, node_of, scan, source_of};
+use crate::pass::{Pass, Picked, Step, Way};
+use crate::ranks::{is_rank, with_ranks_tested_early};
+use crate::rounds::has_rounds;
 use crate::rows::Rows;
 use crate::scene::{Scene, View};
-use crate::tables::tidied;
+use crate::shared::{SharedPart, scanned_part, without_copies};
+use crate::tables::{columns_of, tidied};
 use crate::totals::or_zero;
-use crate::units::{Units, Within, marked};
-use crate::values::{index_bytes, look_up};
+use crate::units::{Units, Within, has_many_terms, marked};
 use crate::window::Partitions;
 
 /// So many terms are copied into one table, since each segment adds to the fixed cost of every run.
-const COPIED_TERMS_MAX: usize = 1 << 21;
-/// A smaller side is soon joined to a dimension, so it is not linked to rows that have their keys in one.
-const LINKED_ROWS_MIN: usize = 1 << 10;
-/// A join is a search if its keys leave more candidates, and its other conditions no more than one in so many of them.
-const CANDIDATES_MAX: usize = 16;
-const CANDIDATES_A_PAIR_MIN: usize = 4;
+pub const COPIED_TERMS_MAX: usize = 1 << 21;
 /// Groups of fewer stored terms on average are run by units.
 const TERMS_A_KEPT_GROUP_MIN: usize = 4;
 /// Fewer rows are sorted anew under a limit.
 const ORDERED_ROWS_MIN: usize = 1 << 10;
 
-struct Wirer<'a> {
-    nodes: Vec<Node>,
-    baseline: &'a Edits,
+pub struct Wirer<'a> {
+    pub nodes: Vec<Node>,
+    pub baseline: &'a Edits,
     leaves: &'a Inputs,
-    fresh: Fresh,
+    pub fresh: Fresh,
     limits: Limits,
+    pub parts: Vec<SharedPart>,
+    pub indexes: Vec<KnownIndex>,
+    /// Plans that have been wired with these columns for a rule which then did not fit, and are about to be asked for again.
+    pub waiting: Vec<(Plan, Columns, Stream)>,
 }
 
 /// Rows that are in no node yet.
-struct Stream {
+#[derive(Clone)]
+pub struct Stream {
     /// Over nodes.
-    plan: Plan,
+    pub plan: Plan,
     /// The same rows, one pass for each branch of a union.
-    passes: Vec<Pass>,
+    pub passes: Vec<Pass>,
     /// Present in the place of passes if the plan has an operator that is run by units.
-    within: Option<Within>,
+    pub within: Option<Within>,
 }
 
 pub fn build(open: &Plan, baseline: Edits, leaves: &Inputs, limits: Limits) -> Result<Circuit> {
     let mut fresh = Fresh::after([open]);
-    let plan = prune(open.clone().rewrite(&mut |plan| Ok(without_distinct(&plan, &mut fresh)?.unwrap_or(plan)))?);
-    let mut wirer = Wirer { nodes: vec![], baseline: &baseline, leaves, fresh, limits };
+    let plan = open.clone().rewrite(&mut |plan| Ok(without_distinct(&plan, &mut fresh)?.unwrap_or(plan)))?;
+    let ((plan, parts), indexes, waiting) = (without_copies(with_ranks_tested_early(plan)), vec![], vec![]);
+    let mut wirer = Wirer { nodes: vec![], baseline: &baseline, leaves, fresh, limits, parts, indexes, waiting };
     let result = wirer.in_order(&plan, &plan.columns().into_iter().collect())?.keep(plan.columns());
     Ok(Circuit { nodes: wirer.nodes, result, fresh: wirer.fresh, baseline })
 }
@@ -84,7 +85,12 @@ fn skipped(offset: &Expr) -> Option<usize> {
 }
 
 impl Stream {
-    fn then(mut self, step: Step) -> Stream {
+    /// Whether a row of a source may give several, at the baseline.
+    pub fn fans_out(&self) -> bool {
+        self.passes.iter().flat_map(|pass| &pass.steps).any(Step::fans_out)
+    }
+
+    pub fn then(mut self, step: Step) -> Stream {
         let mut operator = step.operator.clone();
         *operator.inputs_mut()[0] = self.plan;
         self.passes.iter_mut().for_each(|pass| pass.steps.push(step.clone()));
@@ -93,7 +99,7 @@ impl Stream {
 }
 
 impl Wirer<'_> {
-    fn at_baseline<T>(&mut self, work: impl FnOnce(&mut Scene) -> Result<T>) -> Result<T> {
+    pub fn at_baseline<T>(&mut self, work: impl FnOnce(&mut Scene) -> Result<T>) -> Result<T> {
         let mut scene =
             Scene::new(&self.nodes, (self.baseline, self.baseline), self.leaves, self.fresh.clone(), self.limits);
         let outcome = work(&mut scene);
@@ -101,7 +107,20 @@ impl Wirer<'_> {
         outcome
     }
 
-    fn add(&mut self, node: Node) -> Result<NodeId> {
+    pub fn shrink(&self, threshold: usize) -> usize {
+        self.limits.thresholds.shrink(threshold)
+    }
+
+    /// Drops all but so many nodes.
+    pub fn forget(&mut self, count: usize) {
+        self.nodes.truncate(count);
+        self.indexes.retain(|known| known.node < count);
+        self.parts.iter_mut().for_each(|part| part.node = part.node.filter(|id| *id < count));
+    }
+
+    pub fn add(&mut self, mut node: Node) -> Result<NodeId> {
+        let premises = node.inputs.iter().filter_map(|input| Some(self.nodes[*input].first_match.as_ref()?.premise));
+        node.inputs.extend(Vec::from_iter(premises));
         self.nodes.push(node);
         if self.nodes.iter().map(Node::size_bytes).sum::<usize>() > self.limits.memory_bytes {
             return Err(Error::new(Code::OUT_OF_MEMORY, "the circuit is too large for memory"));
@@ -109,9 +128,19 @@ impl Wirer<'_> {
         Ok(self.nodes.len() - 1)
     }
 
-    fn add_table(&mut self, plan: Plan, table: Table, kind: Kind) -> Result<NodeId> {
+    pub fn add_table(&mut self, plan: Plan, table: Table, kind: Kind) -> Result<NodeId> {
         let node = Node::new(plan, tidied(table), kind, &mut self.fresh);
         self.add(node)
+    }
+
+    /// The same for a table whose rows are those of a node, which lends it the columns that both have.
+    fn add_beside(&mut self, input: NodeId, plan: Plan, table: Table, kind: Kind) -> Result<NodeId> {
+        let (all, lender) = (columns_of(&table), &self.nodes[input]);
+        let borrowed: Columns = lender.columns.iter().copied().filter(|column| all.contains(column)).collect();
+        let mut table = Table { distinct: false, ..tidied(table.project(&(&all - &borrowed))) };
+        table.merge(lender.base().project(&borrowed));
+        let node = Node::new(plan, table, kind, &mut self.fresh);
+        self.add(Node { borrowed, ..node })
     }
 
     fn scan(&self, id: NodeId) -> Plan {
@@ -149,13 +178,13 @@ impl Wirer<'_> {
     }
 
     /// A node in memory with the plan's rows, and at least the `wanted` among its columns.
-    fn stored(&mut self, plan: &Plan, wanted: &Columns) -> Result<NodeId> {
+    pub fn stored(&mut self, plan: &Plan, wanted: &Columns) -> Result<NodeId> {
         let stream = self.stream(plan, wanted)?;
         self.kept(stream, &plan.columns(), wanted)
     }
 
     /// The same for a stream that has these `columns`.
-    fn kept(&mut self, stream: Stream, columns: &[Column], wanted: &Columns) -> Result<NodeId> {
+    pub fn kept(&mut self, stream: Stream, columns: &[Column], wanted: &Columns) -> Result<NodeId> {
         if let [Pass { from, steps }] = &stream.passes[..]
             && steps.is_empty()
         {
@@ -169,7 +198,11 @@ impl Wirer<'_> {
             return self.add_table(plan, table, Kind::Units(Box::new(units)));
         }
         let (table, rows) = self.at_baseline(|scene| Rows::build(stream.passes, &columns, scene))?;
-        self.add_table(stream.plan.keep(columns.into_iter().collect()), table, Kind::Rows(rows))
+        let plan = stream.plan.keep(columns.into_iter().collect());
+        match rows.mirrored(&self.nodes) {
+            Some(from) => self.add_beside(from, plan, table, Kind::Rows(rows)),
+            None => self.add_table(plan, table, Kind::Rows(rows)),
+        }
     }
 
     /// Makes a node of stored terms one in memory.
@@ -182,11 +215,26 @@ impl Wirer<'_> {
         Ok(())
     }
 
-    fn stream(&mut self, plan: &Plan, wanted: &Columns) -> Result<Stream> {
+    pub fn stream(&mut self, plan: &Plan, wanted: &Columns) -> Result<Stream> {
         governor::checkpoint();
+        if let Some(at) = self.waiting.iter().position(|(own, has, _)| wanted.is_subset(has) && own == plan) {
+            return Ok(self.waiting.remove(at).2);
+        }
+        if let Some(shape) = Shape::of(plan)
+            && self.suits(plan, &shape)
+            && let Some(stream) = self.first_match(shape, wanted)?
+        {
+            return Ok(stream);
+        }
         let read = wanted | &plan.reads();
         let from = match plan {
             Plan::Keep { input, .. } | Plan::Sort { input, .. } => return self.stream(input, wanted),
+            _ if let Some((part, columns)) = scanned_part(plan) => return self.shared(part, columns),
+            Plan::Scan { source, columns } if let Some(id) = node_of(source) => {
+                let names = columns.iter().map(|(position, name)| (self.nodes[id].columns[*position], *name));
+                self.copy(id, names.collect())?
+            }
+            Plan::Recursion { inputs, recursion } if has_rounds(recursion) => return self.rounds(inputs, recursion),
             Plan::Join { kind: JoinKind::Inner, left, right, on } => {
                 return self.inner_join((left, right), on, &[], &read);
             }
@@ -221,15 +269,17 @@ impl Wirer<'_> {
             }
             Plan::Window { input, window } => {
                 let stream = self.stream(input, &read)?;
-                let stream = self.by_units(stream, &window.partition);
+                let has_only_ranks = window.calls.iter().all(|(_, call)| is_rank(call.function));
+                let stream = self.by_units(stream, &window.partition, has_only_ranks);
                 if stream.within.as_ref().is_some_and(|within| window.partition.contains(&within.key)) {
                     return Ok(Stream { plan: stream.plan.window(window.clone()), ..stream });
                 }
                 let input = self.kept(stream, &input.columns(), &read)?;
                 let open = self.scan(input).window(window.clone());
                 let filled = self.at_baseline(|scene| scene.whole(&open, View::Before))?;
-                let (table, partitions) = Partitions::build(&filled, input, self.nodes[input].base())?;
-                self.add_table(open, table, Kind::Window(Box::new(partitions)))?
+                let (table, partitions) =
+                    Partitions::build(&filled, input, self.nodes[input].base(), self.limits.thresholds)?;
+                self.add_beside(input, open, table, Kind::Window(Box::new(partitions)))?
             }
             Plan::Limit { input, offset, count }
                 if skipped(offset) == Some(0) && count.literal() == Some(&Value::Null) =>
@@ -240,22 +290,25 @@ impl Wirer<'_> {
                 let own = self.in_order(plan, wanted)?;
                 self.plain(own)?
             }
-            _ => {
-                let mut own = plan.clone();
-                for input in own.inputs_mut() {
-                    let columns = input.columns();
-                    let id = self.stored(input, &columns.iter().copied().collect())?;
-                    *input = self.scan(id).keep(columns);
-                }
-                self.plain(own)?
-            }
+            _ => self.whole(plan)?,
         };
         Ok(self.stream_of(from))
     }
 
+    /// A node that runs the topmost operator whole.
+    pub fn whole(&mut self, plan: &Plan) -> Result<NodeId> {
+        let mut own = plan.clone();
+        for input in own.inputs_mut() {
+            let columns = input.columns();
+            let id = self.stored(input, &columns.iter().copied().collect())?;
+            *input = self.scan(id).keep(columns);
+        }
+        self.plain(own)
+    }
+
     fn aggregate(&mut self, mut input: Stream, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Result<Stream> {
         if self.has_many_groups(&input, keys)? {
-            input = self.by_units(input, keys);
+            input = self.by_units(input, keys, false);
         }
         let Some(unit) = input.within.as_ref().map(|within| within.key) else {
             let Stream { plan, passes, .. } = input;
@@ -286,9 +339,12 @@ impl Wirer<'_> {
         counts.into_iter().try_fold(self.aggregate(self.stream_of(id), keys, &merges)?, or_zero)
     }
 
-    /// The one pass of a stream that reads stored terms, and one of these keys by which those lie in runs.
-    fn runs_by<'s>(&mut self, stream: &'s Stream, keys: &[Column]) -> Option<(&'s Pass, Column)> {
-        let pass = stream.passes.iter().filter(|pass| self.nodes[pass.from].table.is_none()).exactly_one().ok()?;
+    /// The one pass of a stream that reads stored terms, and one of these keys by which those lie in runs. Ranks, of which mostly a few
+    /// leaders are left, are worth that `even_if_copied`.
+    fn runs_by<'s>(&mut self, stream: &'s Stream, keys: &[Column], even_if_copied: bool) -> Option<(&'s Pass, Column)> {
+        let suits =
+            |from: &Node| from.table.is_none() || (even_if_copied && has_many_terms(from, self.limits.thresholds));
+        let pass = stream.passes.iter().filter(|pass| suits(&self.nodes[pass.from])).exactly_one().ok()?;
         let columns = self.nodes[pass.from].columns.iter().copied().collect();
         let frame = self.at_baseline(|scene| scene.frame(pass.from, 0, View::Before, &columns)).ok()?;
         let values = |key: &Column| {
@@ -302,7 +358,7 @@ impl Wirer<'_> {
 
     /// Whether those of the first segment are too many to keep.
     fn has_many_groups(&mut self, input: &Stream, keys: &[Column]) -> Result<bool> {
-        let Some((pass, _)) = self.runs_by(input, keys) else { return Ok(false) };
+        let Some((pass, _)) = self.runs_by(input, keys, false) else { return Ok(false) };
         self.at_baseline(|scene| {
             let (links, marks) = (pass.links(), Marks::of_part(&scene.nodes[pass.from], 0));
             let way = Way { view: View::Before, links: &links, numbering: None };
@@ -313,19 +369,35 @@ impl Wirer<'_> {
     }
 
     /// The same rows, to be run by units if one of these keys makes any.
-    fn by_units(&mut self, stream: Stream, keys: &[Column]) -> Stream {
-        let Some((_, key)) = self.runs_by(&stream, keys) else { return stream };
+    fn by_units(&mut self, stream: Stream, keys: &[Column], even_if_copied: bool) -> Stream {
+        let Some((_, key)) = self.runs_by(&stream, keys, even_if_copied) else { return stream };
         let within = Some(Within { key, passes: stream.passes });
         Stream { plan: marked(stream.plan, key, &mut self.fresh), passes: vec![], within }
     }
 
-    fn stream_of(&self, from: NodeId) -> Stream {
+    pub fn stream_of(&self, from: NodeId) -> Stream {
         Stream { plan: self.scan(from), passes: vec![Pass { from, steps: vec![] }], within: None }
     }
 
     fn plain(&mut self, plan: Plan) -> Result<NodeId> {
         let table = self.at_baseline(|scene| scene.baseline_of(&plan))?;
         self.add_table(plan, table, Kind::Plain)
+    }
+
+    /// The most rows that a table which the plan scans has.
+    pub fn largest_table(&self, plan: &Plan) -> usize {
+        let rows = |part: &term_executor::Part| match part {
+            term_executor::Part::Terms(terms) => terms.rows(),
+            term_executor::Part::Rows(batch) => batch.rows,
+            term_executor::Part::Computed(_) => 0,
+        };
+        let own = match plan {
+            _ if let Some((part, _)) = scanned_part(plan) => self.largest_table(&self.parts[part].plan),
+            Plan::Scan { source, .. } if let Some(id) = node_of(source) => self.nodes[id].rows(),
+            Plan::Scan { source, .. } => self.leaves.get(source).into_iter().flatten().map(rows).sum(),
+            _ => 0,
+        };
+        plan.each_input().map(|input| self.largest_table(input)).fold(own, usize::max)
     }
 
     /// None unless the source is made of segments.
@@ -342,7 +414,7 @@ impl Wirer<'_> {
         Ok(Some(parts))
     }
 
-    fn union(&mut self, inputs: &[Plan], columns: &[Column]) -> Result<Stream> {
+    pub fn union(&mut self, inputs: &[Plan], columns: &[Column]) -> Result<Stream> {
         let (mut plans, mut passes) = (vec![], vec![]);
         for input in inputs {
             let own = input.columns();
@@ -360,127 +432,5 @@ impl Wirer<'_> {
             passes.append(&mut stream.passes);
         }
         Ok(Stream { plan: Plan::Union { inputs: plans, columns: columns.to_vec() }, passes, within: None })
-    }
-
-    fn join(&mut self, kind: JoinKind, (left, right): (&Plan, &Plan), on: &[Expr], read: &Columns) -> Result<Stream> {
-        let (stream, right) = (self.stream(left, read)?, self.stored(right, read)?);
-        self.probe(stream, kind, right, on)
-    }
-
-    /// An inner join, and the `conditions` of the filters just above it.
-    ///
-    /// If those leave few of many candidates, the pairs are a node of their own, which holds only both sides' numbers. The search is then
-    /// made again only for the rows whose conditions have changed.
-    fn inner_join(
-        &mut self,
-        (left, right): (&Plan, &Plan),
-        on: &[Expr],
-        conditions: &[Expr],
-        read: &Columns,
-    ) -> Result<Stream> {
-        let (stream, right) = (self.stream(left, read)?, self.stored(right, read)?);
-        let filter = |stream: Stream| match conditions {
-            [] => stream,
-            _ => stream.then(Step { operator: Plan::unit().filter(conditions.to_vec()), probe: None }),
-        };
-        let (keys, rest) = join_keys(on, &left.columns());
-        let (index, partners) = (self.index(right, &keys)?, self.nodes[right].rows());
-        let next_rows = (0..partners as u32).filter(|row| index.rows_from(*row).nth(1).is_some()).count();
-        let candidates = partners / (partners - next_rows).max(1);
-        let own: Columns = self.nodes[right].columns.iter().copied().collect();
-        let has_tests = rest.iter().chain(conditions).any(|test| !test.columns().is_disjoint(&own));
-        let rows: usize = stream.passes.iter().map(|pass| self.nodes[pass.from].rows()).sum();
-        let thresholds = self.limits.thresholds;
-        if !has_tests
-            || candidates <= thresholds.shrink(CANDIDATES_MAX)
-            || rows > COPIED_TERMS_MAX
-            || stream.within.is_some()
-        {
-            return self.probe(stream, JoinKind::Inner, right, on).map(filter);
-        }
-        let left = self.kept(stream, &left.columns(), read)?;
-        let (count, ends) = (self.nodes.len(), [left, right].map(|id| (id, self.fresh.column(Type::Int8))));
-        let mut search = filter(self.probe(self.numbered(left), JoinKind::Inner, right, on)?);
-        for (id, name) in ends {
-            search =
-                search.then(Step { operator: Plan::unit().extend(name, self.nodes[id].number.into()), probe: None });
-        }
-        let names = ends.map(|(_, name)| name);
-        let pairs_max = self.nodes[left].rows() * candidates / thresholds.shrink(CANDIDATES_A_PAIR_MIN);
-        match self.kept(search, &names, &names.into()) {
-            Ok(pairs) if self.nodes[pairs].rows() <= pairs_max => {
-                // In the place of its rows, its plan would scan both sides beside the joins that follow, under the same names.
-                self.nodes[pairs].is_referred_to = true;
-                let mut stream = self.numbered(pairs);
-                for (id, name) in ends {
-                    self.nodes[id].is_referred_to = true;
-                    let on = Expr::call(Function::Equal, vec![name.into(), self.nodes[id].number.into()])?;
-                    stream = self.probe(stream, JoinKind::Inner, id, &[on])?;
-                }
-                Ok(stream)
-            }
-            Err(error) if error.code != Code::OUT_OF_MEMORY => Err(error),
-            _ => {
-                self.nodes.truncate(count);
-                self.probe(self.numbered(left), JoinKind::Inner, right, on).map(filter)
-            }
-        }
-    }
-
-    /// A node's rows, with their numbers.
-    fn numbered(&self, id: NodeId) -> Stream {
-        let node = &self.nodes[id];
-        let plan = scan(source_of(id), node.columns.iter().copied().chain([node.number]));
-        Stream { plan, passes: vec![Pass { from: id, steps: vec![] }], within: None }
-    }
-
-    fn index(&self, id: NodeId, keys: &[JoinKey]) -> Result<Index> {
-        let node = &self.nodes[id];
-        let vector = |column| match column == node.number {
-            true => node.parts[0].numbers.read(0, node.rows()),
-            false => node.base().vector(column),
-        };
-        let key = |key: &JoinKey| {
-            Ok((
-                with_parameters(&key.right, &self.baseline.parameters)?.evaluate(node.rows(), &vector)?,
-                key.nulls_equal,
-            ))
-        };
-        Ok(Index::new(node.rows(), &keys.iter().map(key).collect::<Result<Vec<_>>>()?))
-    }
-
-    fn probe(&mut self, mut stream: Stream, kind: JoinKind, right: NodeId, on: &[Expr]) -> Result<Stream> {
-        let (keys, rest) = join_keys(on, &stream.plan.columns());
-        let (index, right_rows) = (Arc::new(self.index(right, &keys)?), self.nodes[right].rows());
-        let left_keys = Vec::from_iter(keys.iter().map(|key| key.left.clone()));
-        let decides_by_keys = rest.is_empty() || matches!(kind, JoinKind::Inner | JoinKind::Semi);
-        let (is_unique, index_bytes) = (index.is_unique(), index_bytes(right_rows, keys.len()));
-        let probe = Probe { kind, right, keys, rest, index: index.clone(), index_bytes, is_unique, link: None };
-        let scanned = self.numbered(right).plan;
-        for pass in &mut stream.passes {
-            let is_in_dimension = |table: &Table| {
-                let read = pass.source_of(left_keys.iter().flat_map(Expr::columns).collect(), &self.nodes[pass.from]);
-                table.dimensions.iter().any(|dimension| dimension.table.has_all(&read))
-            };
-            let is_soon_joined = right_rows < self.limits.thresholds.shrink(LINKED_ROWS_MIN)
-                && self.nodes[pass.from].table.as_ref().is_none_or(is_in_dimension);
-            let link = match right_rows == 0 || left_keys.is_empty() || is_soon_joined {
-                true => None,
-                false => self.at_baseline(|scene| {
-                    let has_all_tested = !(is_unique && decides_by_keys);
-                    let find = |table: &Table, names: &[Column]| look_up(&index, table, names);
-                    let partners = match has_all_tested {
-                        true => pass.match_rows(&probe, (&scanned, on), scene)?,
-                        false => pass.number_rows((pass.steps.len(), &left_keys), find, scene)?,
-                    };
-                    let from = &scene.nodes[pass.from];
-                    Ok(partners
-                        .map(|partners| Link { has_all_tested, ..Link::new(&partners, from, right_rows, scene) }))
-                })?,
-            };
-            let operator = Plan::unit().join(kind, scanned.clone(), on.to_vec());
-            pass.steps.push(Step { operator, probe: Some(Probe { link, ..probe.clone() }) });
-        }
-        Ok(Stream { plan: stream.plan.join(kind, scanned, on.to_vec()), ..stream })
     }
 }

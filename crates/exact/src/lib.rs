@@ -73,5 +73,7 @@ pub use series::{Series, SeriesCursor};
 pub use types::{Coercion, Type};
 pub use value::Value;
 pub use vector::{Builder, Data, Scaled, SmallNumeric, Vector};
-pub use window::{Exclusion, FrameBound, FrameUnit, OrderedSet, SortedRows, WindowCall, WindowFrame, WindowFunction};
+pub use window::{
+    Exclusion, FrameBound, FrameUnit, OrderedSet, SortedRows, UnsortedGroups, WindowCall, WindowFrame, WindowFunction,
+};
 pub use zone::{TimeZone, ZoneEdition, ZoneRules, load_zones};

@@ -1,7 +1,7 @@
-//! Window functions: a step of each frame that holds whole partitions, and otherwise a sort.
+//! Window functions: a step of each frame that holds whole partitions, and otherwise a sort, or for percentiles a selection.
 
 use algebra::Window;
-use exact::Result;
+use exact::{Result, UnsortedGroups};
 
 use crate::context::Context;
 use crate::frame::{Frame, KeyRanges};
@@ -16,6 +16,22 @@ pub struct WindowOperator<'a> {
     pub read: Columns,
     /// Present if it may leave out all but so many [leaders] of each partition.
     pub leaders: Option<usize>,
+}
+
+/// Whether all its calls are percentiles, which need no sort.
+pub fn is_selected(window: &Window) -> bool {
+    window.order.len() == 1 && window.calls.iter().all(|(_, call)| call.can_be_selected())
+}
+
+impl Table {
+    /// The calls of a window that [is selected](is_selected), for each of so many partitions. Each row is in one of the `groups`.
+    pub fn percentiles(&self, window: &Window, groups: &[u32], count: usize) -> Result<Table> {
+        let ordinals = self.ordinals(&window.order[0])?;
+        let groups = UnsortedGroups::new(groups, count, &ordinals);
+        let values =
+            window.calls.iter().map(|(column, call)| Ok((*column, groups.percentile(call, &|own| self.vector(own))?)));
+        Ok(Table::flat(count, values.collect::<Result<Vec<_>>>()?))
+    }
 }
 
 impl WindowOperator<'_> {
@@ -43,7 +59,16 @@ impl Partitioned for WindowOperator<'_> {
     }
 
     fn merge(&self, parts: Vec<Table>, context: &mut Context) -> Result<Table> {
-        let mut sorted = sort(&context.concat(parts, &self.read)?, &self.window.sort_keys())?;
+        let mut all = context.concat(parts, &self.read)?;
+        if is_selected(self.window) {
+            context.claim(all.rows, 2)?;
+            let classes = all.classes(&self.window.partition.iter().copied().collect());
+            let groups = classes.all_ids();
+            let percentiles = all.percentiles(self.window, &groups, classes.keys.rows)?;
+            all.attach(groups, percentiles);
+            return Ok(all);
+        }
+        let mut sorted = sort(&all, &self.window.sort_keys())?;
         context.claim(sorted.rows, self.window.calls.len())?;
         let values = self.window.evaluate(sorted.rows, &|column| sorted.vector(column))?;
         sorted.merge(Table::flat(sorted.rows, self.window.calls.iter().map(|(column, _)| *column).zip(values)));

@@ -11,7 +11,7 @@ use super::passing::Passing;
 use super::{Counts, Feeder, Groups, Measure, Numbering};
 use crate::leaf::Leaf;
 use crate::marks::Marks;
-use crate::node::{Node, NodeId};
+use crate::node::{Kind, Node, NodeId};
 use crate::pass::{Pass, Picked, Way};
 use crate::scene::{Scene, View};
 use crate::tables::tidied;
@@ -84,8 +84,9 @@ impl Groups {
         let mut verdicts = passes.iter().map(|pass| Passing::find(pass, scene)).collect::<Result<Vec<_>>>()?;
         for at in 0..passes.len() {
             let (id, groups) = (passes[at].from, found[at].as_deref().map(|groups| (groups, count as usize + 1)));
-            let readers =
-                passes.iter().flat_map(Pass::nodes).chain(scene.nodes.iter().flat_map(|it| it.inputs.clone()));
+            // A premise keeps nothing by the numbers of its inputs' rows.
+            let others = scene.nodes.iter().filter(|it| !matches!(it.kind, Kind::Premise(_)));
+            let readers = passes.iter().flat_map(Pass::nodes).chain(others.flat_map(|it| it.inputs.clone()));
             let is_own = readers.filter(|input| *input == id).count() == 1;
             let dropped = verdicts[at].as_ref().map(|(_, own)| &own[..]);
             let sorted = if is_own { Leaf::sort(&passes[at], &self.keys, groups, dropped, scene)? } else { None };

@@ -25,12 +25,13 @@ use term_executor::factored::Table;
 
 pub use self::numbering::Numbering;
 use self::partials::Partials;
-use self::passing::Passing;
+pub use self::passing::Passing;
 use crate::altered::{Altered, Cause};
 use crate::change::Change;
 use crate::marks::Marks;
 use crate::node::{Node, NodeId};
 use crate::pass::Pass;
+use crate::rule::Rule;
 use crate::scene::{Scene, View};
 use crate::totals::{Terms, counted};
 use crate::values::{ascending, index_bytes, overwritten};
@@ -114,14 +115,20 @@ impl Groups {
         let patch_cost = patch_cost * if has_extremes { EXTREME_COST } else { 1.0 };
         let touched = self.touched(&runs, patch_cost.min(all_cost) / TOUCHED_ROW_COST, scene);
         let Outcome { groups, results, have_rows, new_keys } = if let Some((groups, are_marked)) = touched {
+            scene.note(Rule::TouchedGroups);
             if !are_marked {
                 self.mark_all_of(&groups, &mut runs, scene);
             }
             self.anew(groups, runs, &wanted, scene)?
         } else if patch_cost <= all_cost {
+            scene.note(Rule::Subtracted);
             self.patched(runs, &wanted, moves, scene)?
         } else {
-            if !runs.iter().all(|run| run.is_numbered(scene))
+            // To look all groups up pays if that leaves most of them as they were.
+            let unmarked =
+                sum(&|run| scene.nodes[run.pass.from].rows() as f64 - run.marks.count() as f64 * run.share(scene));
+            if unmarked <= 0.0
+                && !runs.iter().all(|run| run.is_numbered(scene))
                 && self.table.rows > scene.thresholds().shrink(LOOKED_UP_GROUPS_MAX)
             {
                 return Ok(None);
@@ -273,6 +280,7 @@ impl Groups {
             results.push(values);
         }
         if !doubted.is_empty() {
+            scene.note(Rule::Reread);
             let places = lanes::set_places(&unsure);
             let (own, measures) =
                 (lanes::take(&groups, &places, 0), Vec::from_iter(doubted.iter().map(|at| wanted[*at])));

@@ -95,5 +95,5 @@ proptest! {
 
 #[test]
 fn chosen_seeds() {
-    crate::chosen().for_each(check);
+    crate::chosen(300).for_each(check);
 }

@@ -1,11 +1,14 @@
 //! Circuits against the plans that they stand for, on random open plans, tables and scenarios.
 
 mod follow;
+mod idioms;
 mod plans;
 mod work;
 
+use std::collections::BTreeMap;
+
 use algebra::{Edits, Plan, Thresholds};
-use circuit::Circuit;
+use circuit::{Circuit, Rule};
 use exact::{Result, Value};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
@@ -33,25 +36,34 @@ fn scanned(open: &Plan, edits: &Edits, leaves: &Inputs) -> Result<Batch> {
     }
 }
 
-fn check(seed: u64) {
+/// Gives the names of the rules that its scenarios have used.
+fn check(seed: u64) -> Vec<String> {
     let mut drawer = Drawer::new(StdRng::seed_from_u64(seed));
     let (mut leaves, open) = (drawer.leaves(), algebra::prune(drawer.plan()));
     let limits = limits(Thresholds::shrunk_by(*[1, 30, 1000, 1 << 20].choose(&mut drawer.rng).unwrap()));
     let baseline = Edits { parameters: PARAMETERS.to_vec(), ..Edits::default() };
     let circuit = match Circuit::build(&open, &PARAMETERS, &leaves, limits) {
-        Err(error) => return assert!(scanned(&open, &baseline, &leaves).is_err(), "seed {seed}: {error:?}\n{open}"),
+        Err(error) => {
+            assert!(scanned(&open, &baseline, &leaves).is_err(), "seed {seed}: {error:?}\n{open}");
+            return vec![];
+        }
         Ok(circuit) => circuit,
     };
+    let mut rules = vec![];
     for _ in 0..SCENARIOS {
         let edits = drawer.edits();
         drawer.change_rows_in_memory(&mut leaves);
         let context = || format!("seed {seed}, {:?}\n{open}\n{}", limits.thresholds, edits.fill(open.clone()).unwrap());
         match (circuit.answer(&edits, &leaves, limits), scanned(&open, &edits, &leaves)) {
-            (Ok((ours, report)), Ok(theirs)) => assert!(sorted(&ours) == sorted(&theirs), "{}\n{report}", context()),
+            (Ok((ours, report)), Ok(theirs)) => {
+                assert!(sorted(&ours) == sorted(&theirs), "{}\n{report}", context());
+                rules.extend(report.work.into_iter().flat_map(|work| work.rules));
+            }
             (Err(ours), Err(theirs)) => assert_eq!(ours.code, theirs.code, "{}", context()),
             (ours, theirs) => panic!("{:?} against {:?}: {}", ours.err(), theirs.err(), context()),
         }
     }
+    rules
 }
 
 proptest! {
@@ -64,13 +76,17 @@ proptest! {
 }
 
 /// `SEEDS=10..20` runs those.
-fn chosen() -> impl Iterator<Item = u64> {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..300".into());
+fn chosen(count: u64) -> impl Iterator<Item = u64> {
+    let seeds = std::env::var("SEEDS").unwrap_or(format!("0..{count}"));
     let (first, end) = seeds.split_once("..").unwrap();
     (first.parse().unwrap()..end.parse().unwrap()).inspect(|seed| println!("seed {seed}"))
 }
 
 #[test]
-fn chosen_seeds() {
-    chosen().for_each(check);
+fn chosen_seeds_reach_every_rule() {
+    const USES_MIN: usize = 10;
+    let mut uses = BTreeMap::from_iter(Rule::ALL.iter().map(|rule| (rule.name(), 0)));
+    chosen(1000).flat_map(check).for_each(|rule| *uses.get_mut(&*rule).unwrap() += 1);
+    println!("{uses:#?}");
+    assert!(std::env::var("SEEDS").is_ok() || uses.values().all(|uses| *uses >= USES_MIN));
 }

@@ -16,9 +16,9 @@ const ROWS_MAX: [usize; 4] = [700, 40, 6, 12];
 
 pub struct Drawer {
     pub rng: StdRng,
-    fresh: Fresh,
+    pub fresh: Fresh,
     /// How many more joins may multiply the rows.
-    fan_outs: usize,
+    pub fan_outs: usize,
 }
 
 pub fn call<const N: usize>(function: Function, args: [Expr; N]) -> Expr {
@@ -63,7 +63,7 @@ impl Drawer {
         Drawer { rng, fresh: Fresh::default(), fan_outs: 2 }
     }
 
-    fn chance(&mut self, share: f64) -> bool {
+    pub fn chance(&mut self, share: f64) -> bool {
         self.rng.random_bool(share)
     }
 
@@ -117,11 +117,11 @@ impl Drawer {
         leaves.insert(Source::Terms(3), vec![Part::Rows(batch(&rows))]);
     }
 
-    fn pick(&mut self, columns: &[Column], is_fit: impl Fn(Type) -> bool) -> Option<Column> {
+    pub fn pick(&mut self, columns: &[Column], is_fit: impl Fn(Type) -> bool) -> Option<Column> {
         columns.iter().copied().filter(|column| is_fit(column.ty)).choose(&mut self.rng)
     }
 
-    fn whole(&mut self, columns: &[Column], has_parameters: bool) -> Expr {
+    pub fn whole(&mut self, columns: &[Column], has_parameters: bool) -> Expr {
         let own = self.pick(columns, |ty| ty == Type::Int8).map_or(int(1), Expr::from);
         match self.rng.random_range(0..12) {
             0 => call(Function::Modulo, [own, int(3)]),
@@ -131,7 +131,7 @@ impl Drawer {
         }
     }
 
-    fn number(&mut self, columns: &[Column], has_parameters: bool) -> Expr {
+    pub fn number(&mut self, columns: &[Column], has_parameters: bool) -> Expr {
         let own = self.pick(columns, Type::is_number).map_or(int(2), Expr::from);
         let other = self.whole(columns, has_parameters);
         match self.rng.random_range(0..16) {
@@ -144,7 +144,7 @@ impl Drawer {
         }
     }
 
-    fn condition(&mut self, columns: &[Column], has_parameters: bool) -> Expr {
+    pub fn condition(&mut self, columns: &[Column], has_parameters: bool) -> Expr {
         let (whole, constant) = (self.whole(columns, has_parameters), int(self.rng.random_range(0..12)));
         match self.rng.random_range(0..8) {
             0 if let Some(text) = self.pick(columns, |ty| ty == Type::Text) => call(
@@ -164,7 +164,7 @@ impl Drawer {
     }
 
     /// A table as scenarios may leave it. Its class has its number.
-    fn table(&mut self, id: usize) -> Plan {
+    pub fn table(&mut self, id: usize) -> Plan {
         let mut plan = self.scan(Source::Terms(id as u32));
         if self.chance(0.75) {
             let before = Vec::from_iter(plan.columns().into_iter().enumerate());
@@ -185,14 +185,15 @@ impl Drawer {
         self.over(0, operators)
     }
 
-    fn over(&mut self, table: usize, operators: usize) -> Plan {
+    pub fn over(&mut self, table: usize, operators: usize) -> Plan {
         let first = self.table(table);
         (0..operators).fold(first, |plan, _| self.operator(plan))
     }
 
     fn operator(&mut self, plan: Plan) -> Plan {
         let columns = plan.columns();
-        match self.rng.random_range(0..22) {
+        match self.rng.random_range(0..36) {
+            22.. => self.idiom(plan),
             0..2 => plan.filter(vec![self.condition(&columns, true)]),
             2..5 => {
                 let value = self.number(&columns, true);
@@ -267,7 +268,7 @@ impl Drawer {
         plan.aggregate(keys, aggregates)
     }
 
-    fn sort_keys(&mut self, columns: &[Column], count: usize) -> Vec<SortKey> {
+    pub fn sort_keys(&mut self, columns: &[Column], count: usize) -> Vec<SortKey> {
         let mut columns = columns.to_vec();
         columns.shuffle(&mut self.rng);
         let key =

@@ -26,7 +26,7 @@ use self::text::Texts;
 use crate::calendar::{DAY, MINUTE, Unit};
 use crate::nested::code;
 use crate::numeric::Rounding;
-use crate::scalar::like::Pattern;
+use crate::scalar::like::{Pattern, matches_plainly};
 use crate::{Builder, Data, Function, Type, Value, Vector, draw};
 
 /// A function that needs all its arguments, of which there is at least one.
@@ -78,6 +78,10 @@ fn strict(function: &Function, args: &[Vector], ty: Type, nulls: Option<NullBuff
             let found = members.find(arg)?;
             let unknown = members.has_null().then(|| NullBuffer::new(found.clone()));
             return Some(Vector::booleans(found, NullBuffer::union(nulls.as_ref(), unknown.as_ref())));
+        }
+        (Like, [text, patterns @ Vector { data: Data::Text(_), .. }]) => {
+            let (texts, patterns) = (Texts::of(text)?, Texts::of(patterns)?);
+            (0..len).map(|row| matches_plainly(texts.at(row), patterns.at(row))).collect::<Option<_>>()?
         }
         (Like | ILike, [text, pattern, escape @ ..]) => {
             let escape = escape.first().map_or(Some("\\"), constant_text)?;

@@ -56,6 +56,13 @@ impl Piece {
     }
 }
 
+/// Without compiling the pattern, which pays if each row has its own. None unless that is a text, and perhaps then a `%`.
+pub(crate) fn matches_plainly(text: &str, pattern: &str) -> Option<bool> {
+    let start = pattern.strip_suffix('%').unwrap_or(pattern);
+    let is_plain = !start.bytes().any(|byte| matches!(byte, b'%' | b'_' | b'\\'));
+    is_plain.then(|| if start.len() < pattern.len() { text.starts_with(start) } else { text == start })
+}
+
 impl Pattern {
     /// It must not end in its escape character.
     pub fn new(pattern: &str, escape: &str, ignores_case: bool) -> Result<Pattern> {

@@ -9,6 +9,9 @@ use crate::kernel::text::{self, Texts};
 use crate::kernel::{Digits, Number, compress, lanes};
 use crate::{Data, Scaled, Type, Value, Vector};
 
+/// Each part of a vector of texts names all its buffers, so to cut it up and join the parts multiplies them. Beyond so many, the texts are copied.
+const TEXT_BUFFERS_MAX: usize = 1 << 12;
+
 impl Scaled {
     fn map(&self, f: impl Fn(&Vector) -> Vector) -> Data {
         Data::Scaled(Arc::new(Scaled { fixed: f(&self.fixed), places: f(&self.places) }))
@@ -139,6 +142,7 @@ impl Vector {
                 let joined =
                     arrow::compute::concat(&arrays.iter().map(|array| array as &dyn Array).collect::<Vec<_>>());
                 let texts = joined.expect("the parts have one type").as_string_view().clone();
+                let texts = if texts.data_buffers().len() > TEXT_BUFFERS_MAX { texts.gc() } else { texts };
                 Vector { ty, len, data: Data::Text(texts), nulls: nulls() }
             }
             _ if let Some(number) = concat_numbers(parts, ty) => number.into_vector(ty, len, nulls()),

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::frame::Frames;
 pub use self::frame::{Exclusion, FrameBound, FrameUnit, WindowFrame};
-pub use self::ordered_set::OrderedSet;
+pub use self::ordered_set::{OrderedSet, UnsortedGroups};
 use crate::{Code, Column, Error, Expr, Fold, Function, Result, Type, Value, Vector};
 
 /// What a window computes for each row. Where a function has arguments, they are listed.

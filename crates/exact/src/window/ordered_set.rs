@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{SortedRows, pick};
+use super::{SortedRows, WindowCall, WindowFunction, pick};
 use crate::scalar::text::MAX_TEXT_BYTES;
-use crate::{Code, Error, Result, Type, Value, Vector};
+use crate::{Code, Column, Error, Result, Type, Value, Vector};
 
 /// The first argument is the value, by which the rows are sorted unless it is joined as text. NULLs are left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,14 +68,91 @@ impl OrderedSet {
                 let ends = arguments.get(2).map(|counts| Vec::from_iter(rows.iter().map(|row| end_of(counts, *row))));
                 let count = count.max(rows.len());
                 let nth = |place: usize| ends.as_ref().map_or(place, |ends| ends.partition_point(|end| *end <= place));
-                let at = |place: f64| values.value(rows[nth(place as usize)] as usize);
-                if self == OrderedSet::PercentileDisc {
-                    return Ok(at((fraction * count as f64).ceil().max(1.0) - 1.0));
-                }
-                let place = fraction * (count - 1) as f64;
-                interpolated([at(place.floor()), at(place.ceil())], place.fract(), values.ty)
+                self.percentile(fraction, count, values, |place| rows[nth(place)])
             }
         }
+    }
+
+    /// Of so many values, of which there are some. `nth` gives the row of the one at a place in their order.
+    fn percentile(
+        self,
+        fraction: f64,
+        count: usize,
+        values: &Vector,
+        mut nth: impl FnMut(usize) -> u32,
+    ) -> Result<Value> {
+        let mut at = |place: f64| values.value(nth(place as usize) as usize);
+        if self == OrderedSet::PercentileDisc {
+            return Ok(at((fraction * count as f64).ceil().max(1.0) - 1.0));
+        }
+        let place = fraction * (count - 1) as f64;
+        interpolated([at(place.floor()), at(place.ceil())], place.fract(), values.ty)
+    }
+}
+
+/// The rows of some groups, among which percentiles are selected without a sort.
+pub struct UnsortedGroups<'a> {
+    /// By row, integers that order as the rows do.
+    ordinals: &'a [i64],
+    /// Group by group.
+    rows: Vec<u32>,
+    /// Where each group ends there.
+    ends: Vec<u32>,
+}
+
+impl WindowCall {
+    /// Whether it is a percentile that [`UnsortedGroups`] can give.
+    pub fn can_be_selected(&self) -> bool {
+        matches!(self.function, WindowFunction::OrderedSet(OrderedSet::PercentileDisc | OrderedSet::PercentileCont))
+            && matches!(&self.arguments[..], [_, fraction] if fraction.columns().is_empty())
+    }
+}
+
+impl UnsortedGroups<'_> {
+    /// From each row's group, among so many.
+    pub fn new<'a>(groups: &[u32], count: usize, ordinals: &'a [i64]) -> UnsortedGroups<'a> {
+        let (mut ends, mut rows) = (vec![0_u32; count], vec![0; groups.len()]);
+        groups.iter().for_each(|group| ends[*group as usize] += 1);
+        ends.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
+        for (row, group) in (0..).zip(groups) {
+            rows[ends[*group as usize] as usize] = row;
+            ends[*group as usize] += 1;
+        }
+        UnsortedGroups { ordinals, rows, ends }
+    }
+
+    /// For each group.
+    pub fn percentile(&self, call: &WindowCall, input: &dyn Fn(Column) -> Vector) -> Result<Vector> {
+        let WindowFunction::OrderedSet(set) = call.function else { unreachable!("it can be selected") };
+        let nulls = Vector::constant(Value::Null, call.ty, self.ends.len());
+        if self.rows.is_empty() {
+            return Ok(nulls);
+        }
+        let values = call.arguments[0].evaluate(self.rows.len(), input)?;
+        let Some(fraction) = fraction(&call.arguments[1].evaluate(1, input)?, 0)? else { return Ok(nulls) };
+        let (present, mut start, mut results) = (values.validity(), 0, vec![]);
+        let (mut some, mut shuffled) = (vec![], vec![]);
+        for end in self.ends.iter().map(|end| *end as usize) {
+            governor::checkpoint();
+            let mut rows = &self.rows[std::mem::replace(&mut start, end)..end];
+            if let Some(present) = &present {
+                some.clear();
+                some.extend(rows.iter().filter(|row| present.is_valid(**row as usize)));
+                rows = &some;
+            }
+            shuffled.clear();
+            shuffled.extend(rows.iter().map(|row| self.ordinals[*row as usize]));
+            let nth = |place: usize| {
+                let ordinal = *shuffled.select_nth_unstable(place).1;
+                *rows.iter().find(|row| self.ordinals[**row as usize] == ordinal).expect("it is one of theirs")
+            };
+            results.push(if rows.is_empty() {
+                Value::Null
+            } else {
+                set.percentile(fraction, rows.len(), &values, nth)?
+            });
+        }
+        Ok(Vector::from_values(&results, call.ty))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Making the uses of a `WITH` query the same again.
 //!
 //! A plan is a tree, so each use is a copy, and each copy has lost the columns that its own reader does not need. Where
-//! two aggregates of a residual differ only in that, both become the one that has the columns of both. Their terms are
+//! two aggregates or windows of a residual differ only in that, both become the one that has the columns of both. Their terms are
 //! then stored once, and the two are equal but for their columns' numbers, by which the evaluator knows them as one.
 
 use std::collections::{BTreeMap, HashMap};
@@ -40,7 +40,7 @@ pub fn share_terms(mut plan: Plan, first: u32, registry: &mut Registry, declarat
     Ok(plan)
 }
 
-/// Makes like aggregates equal. Only the tables of terms from `first` on may be widened for that.
+/// Makes like aggregates equal, and like windows. Only the tables of terms from `first` on may be widened for that.
 pub fn share(plan: &mut Plan, first: u32, registry: &Registry) -> Widened {
     let (mut fresh, mut widened) = (Fresh::after([&*plan]), Widened::new());
     for place in 0..aggregates_in(plan).len().saturating_sub(1) {
@@ -75,10 +75,12 @@ pub fn share(plan: &mut Plan, first: u32, registry: &Registry) -> Widened {
     widened
 }
 
-/// Outer ones first.
+/// With the windows. Outer ones first.
 fn aggregates_in(plan: &Plan) -> Vec<&Plan> {
     let mut found = vec![];
-    plan.walk(&mut |node| found.extend(matches!(node, Plan::Aggregate { additive: false, .. }).then_some(node)));
+    plan.walk(&mut |node| {
+        found.extend(matches!(node, Plan::Aggregate { additive: false, .. } | Plan::Window { .. }).then_some(node))
+    });
     found
 }
 
