@@ -9,7 +9,7 @@
 //! ```
 
 use algebra::{JoinKind, LAST_ROUND, Plan, Recursion, Source, build};
-use exact::{Column, Result};
+use exact::{Column, Expr, Function, Result, Type, Value};
 
 use crate::node::{NodeId, source_of};
 use crate::rule::Rule;
@@ -27,7 +27,9 @@ type Side = (NodeId, Vec<Column>);
 
 /// Whether the rounds can be made apart from each other.
 pub fn has_rounds(recursion: &Recursion) -> bool {
-    recursion.goes_row_by_row() && !(recursion.is_distinct && recursion.columns.iter().any(|it| it.ty.has_synonyms()))
+    // Under `UNION` it would show which of two equal rows has come first.
+    let has_twins = !recursion.keys.is_empty() || recursion.columns.iter().any(|column| column.ty.has_synonyms());
+    recursion.goes_row_by_row() && !(recursion.is_distinct && has_twins)
 }
 
 impl Wirer<'_> {
@@ -53,13 +55,21 @@ impl Wirer<'_> {
         };
 
         let inputs = Vec::from_iter([&last].into_iter().chain(&sides).map(|side| self.read(side)));
-        let columns = Vec::from_iter(recursion.columns.iter().map(|column| self.fresh.column(column.ty)));
-        let rest = Recursion { columns, rows: inputs.iter().map(Plan::columns).collect(), ..recursion.clone() };
-        let rest =
-            self.whole(&Plan::Recursion { inputs, recursion: Box::new(rest.clone()) }).map(|id| (id, rest.columns))?;
-        let rest = self.read(&rest);
-        let mut all = Vec::from_iter(rounds.iter().map(|round| self.read(round)));
+        let rest = Recursion { rows: inputs.iter().map(Plan::columns).collect(), ..recursion.clone() };
+        let rest = Plan::Recursion { inputs, recursion: Box::new(rest) }.renumbered(&mut self.fresh);
+        let rest = (self.whole(&rest)?, rest.columns());
+        let (rest, mut all) = (self.read(&rest), Vec::from_iter(rounds.iter().map(|round| self.read(round))));
         all.push(if rounds.is_empty() { rest } else { self.unseen(rest, &rounds, recursion) });
+        for (number, rows) in (0..).zip(&mut all).filter(|_| !recursion.keys.is_empty()) {
+            // The rest counts its own rounds.
+            let (mut columns, number) = (rows.columns(), Expr::Literal(Value::Int(number), Type::Int8));
+            let value = match columns.split_off(recursion.stepped().len())[..] {
+                [own] => Expr::call(Function::Add, vec![own.into(), number])?,
+                _ => number,
+            };
+            columns.push(build::name(rows, value, &mut self.fresh));
+            *rows = rows.take().keep(columns);
+        }
         self.union(&all, &recursion.columns)
     }
 

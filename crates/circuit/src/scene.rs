@@ -116,6 +116,7 @@ impl<'a> Scene<'a> {
         let began = Instant::now();
         let patched = match &node.kind {
             Kind::Copy(names) => self.change(node.inputs[0]).map(|change| change.renamed(node.base(), names)),
+            Kind::Plain if self.has_no_seed(&node.plan) => Some(Change::none(node.base())),
             _ if node.inputs.iter().any(|input| self.has_lost_its_numbers(*input)) => None,
             Kind::Terms | Kind::Plain => None,
             Kind::Rows(rows) => Some(rows.patch(node, self)?),
@@ -151,6 +152,12 @@ impl<'a> Scene<'a> {
     /// So far.
     pub fn work(&self) -> &[Work] {
         &self.work
+    }
+
+    /// Whether it is a recursion that has had no row to begin with, and still has none.
+    fn has_no_seed(&self, plan: &Plan) -> bool {
+        let is_empty = |id: NodeId| self.nodes[id].rows() == 0 && matches!(self.now[id], Now::Same);
+        matches!(plan, Plan::Recursion { inputs, .. } if inputs[0].sources().iter().filter_map(node_of).all(is_empty))
     }
 
     /// Whether it has been replaced, has many rows and most of them are new, or is a premise that is broken.

@@ -125,9 +125,8 @@ impl Groups {
             self.patched(runs, &wanted, moves, scene)?
         } else {
             // To look all groups up pays if that leaves most of them as they were.
-            let unmarked =
-                sum(&|run| scene.nodes[run.pass.from].rows() as f64 - run.marks.count() as f64 * run.share(scene));
-            if unmarked <= 0.0
+            let marked = sum(&|run| run.marks.count() as f64 * run.share(scene));
+            if marked * TOUCHED_ROW_COST > sum(&|run| scene.nodes[run.pass.from].rows() as f64)
                 && !runs.iter().all(|run| run.is_numbered(scene))
                 && self.table.rows > scene.thresholds().shrink(LOOKED_UP_GROUPS_MAX)
             {

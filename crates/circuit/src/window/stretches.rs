@@ -25,6 +25,8 @@ use crate::values::places_among;
 
 /// In rows of a partition: what it costs to find where a row comes to. Shorter partitions are always computed whole.
 pub const SEARCH_COST: usize = 256;
+/// Of the touched partitions' rows.
+const SHARE_MAX: f64 = 0.7;
 /// A call that reads further is not worth a stretch.
 const REACH_MAX: i64 = 1 << 20;
 
@@ -134,7 +136,8 @@ impl Partitions {
             own.margins.extend(ends.into_iter().flatten().flatten().map(|place| self.order[place as usize]));
             own.ranges.push(start..end);
         }
-        Some(own)
+        // Whole partitions have their boundaries ready, and nothing to carry on.
+        Some(own).filter(|own| own.ranges.iter().map(Range::len).sum::<usize>() as f64 <= rows as f64 * SHARE_MAX)
     }
 
     /// A call's values within their whole partitions, from those within their stretches. The rows are of these partitions.

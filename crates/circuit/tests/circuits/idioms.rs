@@ -16,7 +16,8 @@ fn plain(columns: &[Column]) -> Vec<Column> {
 
 impl Drawer {
     pub fn idiom(&mut self, plan: Plan) -> Plan {
-        match self.rng.random_range(0..16) {
+        match self.rng.random_range(0..20) {
+            16.. => self.extremes(plan),
             0..4 => self.first_match(plan),
             4 => self.least_match(plan),
             5..7 if self.fan_outs > 0 => self.search(plan),
@@ -86,7 +87,14 @@ impl Drawer {
             _ => vec![call(Function::Equal, [rank.into(), int(1)])],
         };
         shown.push(rank);
-        pairs.window(Window { partition, order, tie_breakers, calls }).filter(conditions).keep(shown)
+        let mut ranked = pairs.window(Window { partition, order, tie_breakers, calls }).keep(shown.clone());
+        // The optimiser may leave the test above the join with the outer rows.
+        if let Some(key) = self.pick(&shown, |ty| ty == Type::Int8).filter(|_| self.chance(0.3)) {
+            let (outer, kind) = (self.table(1), if self.chance(0.5) { JoinKind::Left } else { JoinKind::Inner });
+            let on = vec![call(Function::Equal, [outer.columns()[0].into(), key.into()])];
+            ranked = if self.chance(0.6) { outer.join(kind, ranked, on) } else { ranked.join(kind, outer, on) };
+        }
+        ranked.filter(conditions)
     }
 
     fn least_match(&mut self, left: Plan) -> Plan {
@@ -183,8 +191,22 @@ impl Drawer {
             step = step.take().extend(name, value);
             name
         });
-        Plan::recursion(seed.keep(first.into()), step.keep(next.into()), &previous, is_distinct, &mut self.fresh)
-            .unwrap()
+        let (seed, step) = (seed.keep(first.into()), step.keep(next.into()));
+        let mut rounds = Plan::recursion(seed, step, &previous, is_distinct, &mut self.fresh).unwrap();
+        if let (Plan::Recursion { recursion, .. }, true) = (&mut rounds, self.chance(0.3)) {
+            recursion.give_order(&[], &mut self.fresh);
+        }
+        rounds
+    }
+
+    /// Of all rows, so that a change to a few is taken out of it.
+    fn extremes(&mut self, plan: Plan) -> Plan {
+        let (columns, mut aggregates) = (plan.columns(), vec![]);
+        for fold in [Fold::Min, Fold::Max, Fold::Sum] {
+            let aggregate = Aggregate::new(fold, self.number(&columns, false), false).unwrap();
+            aggregates.push((self.fresh.column(aggregate.ty), aggregate));
+        }
+        plan.aggregate(vec![], aggregates)
     }
 
     fn percentiles(&mut self, plan: Plan) -> Plan {

@@ -293,7 +293,11 @@ impl Drawer {
 
     fn statement(&mut self) -> Edit {
         let columns = positions();
-        let condition = if self.chance(0.15) { true.into() } else { self.condition(&columns, false) };
+        let condition = match self.rng.random_range(0..20) {
+            0..3 => true.into(),
+            3..7 => call(Function::Equal, [columns[0].into(), int(self.rng.random_range(0..6))]),
+            _ => self.condition(&columns, false),
+        };
         if self.chance(0.2) {
             return Edit::Delete { condition };
         }

@@ -1,8 +1,8 @@
 //! How little a circuit computes.
 
-use algebra::{Edit, Edits, Fresh, JoinKind, Plan, Source, Thresholds, Vary};
+use algebra::{Edit, Edits, Fresh, JoinKind, Plan, SortKey, Source, Thresholds, Vary, Window};
 use circuit::Circuit;
-use exact::{Aggregate, Expr, Fold, Function, Value};
+use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, WindowCall, WindowFunction};
 use term_executor::{Inputs, Layout, Part};
 
 use crate::plans::{TYPES, call, int, positions, segment, value};
@@ -41,11 +41,14 @@ fn recomputed(table_number: usize, edit: Edit) -> u64 {
     let on = call(Function::Equal, [call_has[1].into(), customer_has[0].into()]);
     let bills = calls.join(JoinKind::Inner, customers, vec![on]).aggregate(customer_has[..2].to_vec(), vec![bill]);
     let open = algebra::prune(bills.aggregate(vec![customer_has[1]], vec![largest]));
+    recomputed_by(&open, &leaves, table_number, edit)
+}
 
+fn recomputed_by(open: &Plan, leaves: &Inputs, table_number: usize, edit: Edit) -> u64 {
     let (edits, limits) =
         (Edits { statements: vec![(table_number, edit)], ..Edits::default() }, limits(Thresholds::FULL));
-    let (rows, report) = Circuit::build(&open, &[], &leaves, limits).unwrap().answer(&edits, &leaves, limits).unwrap();
-    assert_eq!(sorted(&rows), sorted(&scanned(&open, &edits, &leaves).unwrap()));
+    let (rows, report) = Circuit::build(open, &[], leaves, limits).unwrap().answer(&edits, leaves, limits).unwrap();
+    assert_eq!(sorted(&rows), sorted(&scanned(open, &edits, leaves).unwrap()));
     report.work.iter().filter(|work| work.node < report.nodes).map(|work| work.recomputed).sum()
 }
 
@@ -73,4 +76,74 @@ fn so_does_her_move_to_another_group_or_her_leaving() {
 fn a_call_that_keeps_its_value_goes_no_further() {
     let count = recomputed(0, Edit::Update { set: vec![(6, positions()[6].into())], condition: of_row(77) });
     assert!(count <= 20, "{count}");
+}
+
+fn raised(position: usize, by: i64, id: i64) -> Edit {
+    let value = call(Function::Add, [positions()[position].into(), int(by)]);
+    Edit::Update { set: vec![(position, value)], condition: of_row(id) }
+}
+
+fn total(rows: Plan, value: Expr, fresh: &mut Fresh) -> Plan {
+    let sum = Aggregate::new(Fold::Sum, value, false).unwrap();
+    rows.aggregate(vec![], vec![(fresh.column(sum.ty), sum)])
+}
+
+fn ranked(rows: Plan, key: Column, fresh: &mut Fresh) -> (Plan, Column) {
+    let rank = fresh.column(Type::Int8);
+    let calls = vec![(rank, WindowCall::new(WindowFunction::Rank, vec![], Type::Int8))];
+    (rows.window(Window { order: vec![SortKey::ascending(key)], calls, ..Window::default() }), rank)
+}
+
+#[test]
+fn an_edited_bound_reaches_only_the_calls_whose_first_band_may_change() {
+    let (mut leaves, mut fresh) = (Inputs::new(), Fresh::default());
+    let (calls, bands) = (table(0, CALLS, CUSTOMERS, &mut leaves, &mut fresh), table(1, 7, 7, &mut leaves, &mut fresh));
+    let (call_has, band_has) = (calls.columns(), bands.columns());
+    let pairs =
+        calls.join(JoinKind::Inner, bands, vec![call(Function::Greater, [call_has[1].into(), band_has[6].into()])]);
+    let least = (fresh.column(Type::Int8), Aggregate::new(Fold::Min, band_has[0].into(), false).unwrap());
+    let open = total(pairs.aggregate(vec![call_has[0]], vec![least.clone()]), least.0.into(), &mut fresh);
+    let count = recomputed_by(&open, &leaves, 1, raised(6, 2, 0));
+    assert!((40..60).contains(&count), "{count}");
+}
+
+#[test]
+fn a_row_that_moves_reaches_only_the_ranks_that_it_passes() {
+    let (mut leaves, mut fresh) = (Inputs::new(), Fresh::default());
+    let calls = table(0, CALLS, CUSTOMERS, &mut leaves, &mut fresh);
+    let id = calls.columns()[0];
+    let (ranked, rank) = ranked(calls, id, &mut fresh);
+    let count = recomputed_by(&total(ranked, rank.into(), &mut fresh), &leaves, 0, raised(0, 30, 777));
+    assert!((30..100).contains(&count), "{count}");
+}
+
+#[test]
+fn a_part_that_is_read_twice_is_computed_once() {
+    let (mut leaves, mut fresh) = (Inputs::new(), Fresh::default());
+    let calls = table(0, CALLS, CUSTOMERS, &mut leaves, &mut fresh);
+    let seconds = calls.columns()[6];
+    let once = total(calls, seconds.into(), &mut fresh);
+    let twice = once.renumbered(&mut fresh).join(JoinKind::Inner, once, vec![]);
+    let edit = Edit::Update { set: vec![(6, int(9))], condition: true.into() };
+    assert!(recomputed_by(&twice, &leaves, 0, edit) < CALLS as u64 + 10);
+}
+
+#[test]
+fn a_carried_balance_is_followed_only_for_the_customer_who_changes() {
+    let (mut leaves, mut fresh) = (Inputs::new(), Fresh::default());
+    let customers = table(1, CUSTOMERS, 100, &mut leaves, &mut fresh);
+    let (seed, theirs) = (customers.renumbered(&mut fresh), customers.columns());
+    let [start, id, month, balance, next, carried] = [(); 6].map(|()| fresh.column(Type::Int8));
+    let (own, previous) = (seed.columns(), Source::Named("the last round".into()));
+    let step = Plan::Scan { source: previous.clone(), columns: vec![(0, id), (1, month), (2, balance)] }
+        .filter(vec![call(Function::Less, [month.into(), int(12)])])
+        .join(JoinKind::Inner, customers, vec![call(Function::Equal, [id.into(), theirs[0].into()])])
+        .extend(next, call(Function::Add, [month.into(), int(1)]))
+        .extend(carried, call(Function::Add, [balance.into(), theirs[6].into()]));
+    let (seed, step) =
+        (seed.extend(start, int(0)).keep(vec![own[0], start, own[2]]), step.keep(vec![id, next, carried]));
+    let ledger = Plan::recursion(seed, step, &previous, false, &mut fresh).unwrap();
+    let balance = ledger.columns()[2];
+    let count = recomputed_by(&total(ledger, balance.into(), &mut fresh), &leaves, 1, raised(6, 1, 77));
+    assert!((12..60).contains(&count), "{count}");
 }
