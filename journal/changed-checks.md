@@ -249,6 +249,8 @@ No second reader has seen these yet. Each new answer is PostgreSQL's.
 | The fuzzer's `--nested` | It draws `character` and ranges too, so its earlier seeds give other cases. |
 ## The gate
 
+## The circuits' property test draws idioms
+
 No second reader has seen these yet.
 
 | Check | Change |
@@ -260,3 +262,5 @@ No second reader has seen these yet.
 | `scheduler/tests/shares.rs` | Its capture is marked as long, where it waited for its head start to end. |
 | `pools.rs`, `a_short_scan_waits_for_no_long_one` | Both ask the one pool, with places. |
 | P77 and E47 of the list | They follow [the manual](../docs/limits.md#overload). Quotes are no longer shed. One with eight or fewer ahead can be, while others are. |
+| `tests/circuits/plans.rs` | Two operators in five are now idioms, and one statement in five picks one row. So the earlier seeds give other cases, also in `follow.rs`. |
+| `chosen_seeds` | It is `chosen_seeds_reach_every_rule`, runs 1,000 seeds for 300, and demands ten uses of each rule. |

@@ -52,8 +52,12 @@ The steps were made together, and the last column is what the profiles showed. N
 `tests/circuits` draws open plans, segments with masks, and scenarios, and holds each answer and error to the filled plan's. It shrinks the thresholds at random, so that small tables take the ways of large ones.
 `work.rs` counts the rows that are computed again, since a circuit that gave up on every node would pass the first test.
 
-It did not find [the first wrong answer](bugs/circuit_misses_rows_of_an_existence_test.md), which a tester's random SQL did. The generator draws plans, and so lacks what only the binder makes.
-Nor did it find [the second](bugs/circuit_repeats_the_pairs_of_a_search.md), which the fuzzer of SQL did. No fault has been planted to try it.
+It did not find [the first wrong answer](bugs/circuit_misses_rows_of_an_existence_test.md), which a tester's random SQL did, nor [the second](bugs/circuit_repeats_the_pairs_of_a_search.md), which the fuzzer of SQL did.
+The generator drew operators one by one, and so lacked what only the binder makes. `idioms.rs` now draws those shapes: first matches, searches, tests of existence, copies, recursions, percentiles and numbered windows.
+A report names the rules that it used, and the first 1,000 seeds must use each ten times. That showed at once that a group which loses its extreme was read again in one seed of 500.
+
+24 faults were then planted, one at a time, in the rules and in their guards. The first 1,000 seeds caught 19. Three more fell at seeds 1499, 1555 and 3993: handing columns on though rows come or go, leaving new keys unchecked, and taking a partner with new values for an edited bound.
+Too narrow a margin of a stretch passed 7,000 seeds, since long groups of peers hid it. A rank's test that sinks into a left join's right side was never drawn.
 
 ## Against 0.5, through the wire
 
@@ -88,7 +92,22 @@ Single scenarios vary by twice from run to run, so that last step is not shown t
 | Every term changes | `touch_every_term`, `forecast`, `hub_strain` | The circuit is a scan, and up to twice as slow as one: a stored group number has to be unpacked, where the scan takes its keys from dimensions. | Add up by the keys when all rows are marked and groups are few. Levels that fold. |
 | The marked terms are scattered | `one_creamery_bids_up`, `a_wet_summer` | 5% of the terms take 55% of a scan's time, in narrowing frames, runs and strips. | Sorted leaves, or a level in that order. |
 | A `DISTINCT` count carries the sums | `cheese_sells_better` | The sums pass through 440,000 groups that only the count needs. | Terms for the sums apart from those for the count. |
-| A first match is a window | `replace_a_chute`, `a_bench_read_low` | All candidates are kept and ranked: 246 MiB for one. | A step that takes the first candidate that passes. |
-| An order changes | `plan_changes_take_effect_later`, `everyone_settles_later` | Touched partitions are sorted whole. | Merge the moved rows in. |
 
-Equal subplans, as the copies of a `WITH` query, are not shared yet, and a recursion is run whole.
+That table also had first matches and changed orders. They have pages of their own, as have the other rules that came with them:
+[first matches](first-match.md), [joins](joins-in-circuits.md), [windows](windows-in-circuits.md), and [equal parts and rounds](equal-parts-and-rounds.md).
+
+## The slowest tenth
+
+The whole replay on another, quicker machine, with 1 ms added for a request, had a median of 61 times and a slowest tenth of 8.5. With those rules and the sorted leaves it had 82 and 14 (one run each, the second beside an overloaded machine).
+The aim is 300 and 40. What is still under 20 times:
+
+| Scenario | Why |
+|---|---|
+| `a_wet_summer`, `bulkier_economy`, `cap_every_call`, `protein_over_fat`, `every_parameter`, `lunch_surcharge_since`, the wages | Most terms change, so it is the cost of a term, or a level that folds. |
+| `plan_changes_take_effect_later` | A third of all months change in a tie-breaker, under three copies of one window. |
+| `everyone_settles_later`, `with_demand` | Every group has another key, and is found again. |
+| `a_haulier_quotes_again`, `dearer_diesel` | 3 to 5 ms, against a rerun of only 70. Most is copying 79,000 candidates into five windows' inputs. |
+| `raise_a_family` | A fifth of the customers are run whole, at 20 ns a term. |
+| `an_outlet_changes_division` | The `DISTINCT` count carries the sums. |
+
+A build's time is mostly that of new pages of memory: two thirds of it for the wide bill.
