@@ -13,6 +13,7 @@ mod home;
 mod join;
 mod open;
 mod part;
+mod percentiles;
 mod recursion;
 mod window;
 
@@ -194,6 +195,8 @@ struct Planner<'a> {
     presumed_fixed: Option<open::Settable>,
     /// Whether that is known of the next aggregate down.
     few_groups: bool,
+    /// It is also known of those that have one of these keys.
+    keys_of_few_groups: Columns,
     /// The columns by which rows that are to be stored should be spread.
     homes: Wanted,
     fresh: Fresh,
@@ -212,6 +215,7 @@ impl<'a> Planner<'a> {
             thresholds,
             presumed_fixed: None,
             few_groups: false,
+            keys_of_few_groups: Columns::new(),
             homes: Wanted::new(),
             fresh: Fresh::default(),
             stages: vec![],
@@ -277,8 +281,9 @@ impl<'a> Planner<'a> {
                 self.vary(input, vary)
             }
             Plan::Join { kind, left, right, on } => self.join(*kind, left, right, on, wanted)?,
-            Plan::Aggregate { input, .. } => {
-                let few_groups = std::mem::take(&mut self.few_groups);
+            Plan::Aggregate { input, keys, .. } => {
+                let few_groups = std::mem::take(&mut self.few_groups)
+                    || keys.iter().any(|key| self.keys_of_few_groups.contains(key));
                 let input = self.part(input, &plan.reads(), None)?;
                 self.aggregate(input, plan, few_groups)?
             }

@@ -3,13 +3,15 @@
 use exact::{Column, Result};
 
 use super::part::{Part, heavy_and_light};
-use super::{Planner, Wanted};
+use super::percentiles::Percentiles;
+use super::{Planner, Runs, Wanted};
 use crate::estimate::Estimate;
 use crate::{Plan, Window};
 
 impl Planner<'_> {
     /// The window over `rows`, of whose columns it reads or hands on those that are `wanted`.
     pub(super) fn window(&mut self, rows: &Plan, window: &Window, wanted: &Wanted) -> Result<Part> {
+        let earlier = self.stages.len();
         let input = self.part(rows, wanted, None)?;
         let local = |part: Part| part.map(|input| input.window(window.clone()));
         if let Some(home) = self.home_away(&input, &window.partition) {
@@ -25,6 +27,15 @@ impl Planner<'_> {
                 let gathered = local(self.gather(input.clone().filter(heavy), wanted));
                 let columns = gathered.plan.columns();
                 Ok(self.together(vec![local(input.filter(light)), gathered.in_first_shard(vec![key])], columns))
+            }
+            // The rows are planned again, which repeats none of their gathers, but would a shuffle.
+            _ if let Some(percentiles) = Percentiles::of(window)
+                && !self.stages[earlier..].iter().any(|stage| matches!(stage.runs, Runs::Shuffled { .. }))
+                && input.may_be_copied()
+                && self.pays_to_narrow(rows, window) =>
+            {
+                let plan = self.narrowed(rows, &percentiles)?;
+                self.part(&plan, wanted, None)
             }
             _ => {
                 let estimate = Estimate::of(rows, self.sources);

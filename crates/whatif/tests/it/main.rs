@@ -52,6 +52,7 @@ mod operations;
 mod panics;
 mod parameters;
 mod passwords;
+mod percentiles;
 mod pg_catalog;
 mod protocol;
 mod provisioning;
