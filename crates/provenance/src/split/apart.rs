@@ -14,6 +14,7 @@ use super::Splitter;
 use super::distribute::Distributor;
 use super::fold::is_distributive;
 use super::region::{Action, Nature, Region};
+use super::subtotals::drop_idle_keys;
 use crate::estimate::Estimates;
 use crate::repeatable::is_repeatable;
 
@@ -21,6 +22,8 @@ use crate::repeatable::is_repeatable;
 const TERMS_MIN: u64 = 20_000;
 /// By how much the families together must have fewer terms.
 const APART_GAIN: f64 = 2.0;
+/// A key of subtotals with fewer values costs the sums little.
+const IDLE_VALUES_MIN: u64 = 200;
 /// Finding families takes time by the square of this.
 const AGGREGATES_MAX: usize = 24;
 /// A term costs so many times as much under `DISTINCT`s of several values, whose combinations all have to meet on one node.
@@ -36,7 +39,10 @@ impl Splitter<'_> {
         };
         let mut inputs = vec![];
         for family in families {
-            let own = prune(input.clone().aggregate(keys.clone(), family.clone()));
+            let mut own = prune(input.clone().aggregate(keys.clone(), family.clone()));
+            if !drop_idle_keys(&mut own).is_empty() {
+                own = prune(own);
+            }
             let others = aggregates.iter().filter(|aggregate| !family.contains(aggregate));
             let padded = others.fold(own, |plan, (column, _)| plan.extend(*column, Expr::null(column.ty)));
             let columns = keys.iter().chain(aggregates.iter().map(|(column, _)| column)).copied().collect();
@@ -63,6 +69,14 @@ impl Splitter<'_> {
             || !is_repeatable(input)
         {
             return Ok(None);
+        }
+        let (counts, sums): (Family, Family) = aggregates.iter().cloned().partition(|(_, own)| own.distinct);
+        let idle = drop_idle_keys(&mut prune(input.clone().aggregate(keys.to_vec(), sums.clone())));
+        let values_min = self.cut.thresholds.shrink(IDLE_VALUES_MIN) as f64;
+        let has_many_values =
+            |(rows, key): &(Plan, Column)| Estimates::of(rows, self.registry).column(*key).distinct >= values_min;
+        if !counts.is_empty() && idle.iter().any(has_many_values) {
+            return Ok(Some(vec![counts, sums]));
         }
         let groups = Estimates::of(input, self.registry).combinations(keys.iter().copied()).min(self.rows(input));
         let together = self.terms_for(input, keys, aggregates.clone())?;

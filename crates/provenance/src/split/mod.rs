@@ -9,7 +9,7 @@
 //! sides are stored apart, and its key stays in each term as that term's condition (`fan_out`).
 //!
 //! Further rules remove what would keep terms apart, or have a scenario repeat fixed work: a division by a constant
-//! (`quotients`, `places`), an inner aggregate or window (`inner`, `alike`, `through`), aggregates that need different keys (`apart`, `counted`), a join
+//! (`quotients`, `places`), an inner aggregate or window (`inner`, `alike`, `through`), aggregates that need different keys (`apart`, `counted`, `subtotals`), a join
 //! that searches (`pairs`), and the copies of a `WITH` query (`share`).
 //!
 //! Doing fixed work early means doing it for rows that a live condition might have kept from it, and `x / y` may fail
@@ -33,6 +33,7 @@ mod quotients;
 mod reduce;
 mod region;
 mod share;
+mod subtotals;
 mod through;
 mod twins;
 

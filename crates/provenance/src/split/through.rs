@@ -110,12 +110,7 @@ impl Rewriter<'_> {
     }
 
     fn row_by_row(&self, plan: &Plan, input: &Plan, aggregates: &[(Column, Aggregate)]) -> Result<Option<Opened>> {
-        let is_sum =
-            |own: &Aggregate| matches!(own.fold, Fold::Sum | Fold::Count) && !own.distinct && own.ty.is_number();
-        // A sum that is given fewer digits than its type would have may fail as a whole, and in none of its rows.
-        let has_room =
-            |own: &Aggregate| Aggregate::new(own.fold, own.argument.clone(), false).is_ok_and(|it| it.ty == own.ty);
-        if aggregates.is_empty() || !aggregates.iter().all(|(_, own)| is_sum(own) && has_room(own)) {
+        if !are_sums(aggregates) {
             return Ok(None);
         }
         let extend = |rows: Plan, (column, own): &(Column, Aggregate)| Ok(rows.extend(*column, own.of_one_row()?));
@@ -139,8 +134,17 @@ impl Rewriter<'_> {
     }
 }
 
+/// Whether there are some, and each is the sum of its results for any parts of a group.
+pub(super) fn are_sums(aggregates: &[(Column, Aggregate)]) -> bool {
+    let is_sum = |own: &Aggregate| matches!(own.fold, Fold::Sum | Fold::Count) && !own.distinct && own.ty.is_number();
+    // A sum that is given fewer digits than its type would have may fail as a whole, and in none of its rows.
+    let has_room =
+        |own: &Aggregate| Aggregate::new(own.fold, own.argument.clone(), false).is_ok_and(|it| it.ty == own.ty);
+    !aggregates.is_empty() && aggregates.iter().all(|(_, own)| is_sum(own) && has_room(own))
+}
+
 /// Whether an aggregate gives the same for a group's rows as for the group.
-fn takes_parts(aggregate: &Aggregate, linear: &Columns) -> bool {
+pub(super) fn takes_parts(aggregate: &Aggregate, linear: &Columns) -> bool {
     match aggregate.fold {
         Fold::Sum if !aggregate.distinct => is_linear(&aggregate.argument, linear),
         Fold::Count if !aggregate.distinct => false,
@@ -149,7 +153,7 @@ fn takes_parts(aggregate: &Aggregate, linear: &Columns) -> bool {
 }
 
 /// Whether its value for a group is the sum of those for its rows. A sum of two is not, since it is NULL if either is.
-fn is_linear(expr: &Expr, linear: &Columns) -> bool {
+pub(super) fn is_linear(expr: &Expr, linear: &Columns) -> bool {
     let is_free = |expr: &Expr| expr.columns().is_disjoint(linear);
     let is_share = |expr: &Expr| is_linear(expr, linear) || is_nothing(expr);
     match expr {

@@ -32,6 +32,25 @@ fn an_inner_sum_goes_only_where_no_answer_can_tell() -> Result<()> {
 }
 
 #[test]
+fn sums_under_a_rollup_are_not_kept_apart_by_what_is_counted_beside_them() -> Result<()> {
+    let mut star = Star::on(1)?;
+    for (list, folds) in [
+        ("sum(nullif(x, 7) * 0.5 * m), count(nullif(m, 2))", true),
+        ("sum(x * m) FILTER (WHERE h < 5), grouping(h)", true),
+        ("sum(x * m), max(x * m)", false),
+    ] {
+        let query = format!("SELECT h, count(DISTINCT a), {list} FROM f JOIN b USING (b) GROUP BY ROLLUP (h)");
+        let levels = star.capture(&query, "UPDATE b SET m BY (m)")?;
+        assert_eq!(levels[0] < 1000, folds, "{levels:?} for {query}");
+        star.ask(&query, "UPDATE b SET m = nullif(m, 3) + 1 WHERE m > 1")?;
+        star.capture(&query, "UPDATE b SET m BY (m); DELETE FROM f BY (a, h)")?;
+        star.ask(&query, "UPDATE b SET m = 9 WHERE m = 1; DELETE FROM f WHERE a % 3 = 0 OR h = 4")?;
+        star.ask(&query, "DELETE FROM f")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_subquerys_groups_are_made_once_for_all_bounds() -> Result<()> {
     let mut star = Star::on(1)?;
     let http = Http::enable(&mut star.service, "127.0.0.1", &[]);
