@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{Fresh, JoinKind, Plan, join_keys};
-use exact::{Code, Column, Error, Expr, Function, Result, Roster, Type, Value};
+use exact::{Batch, Code, Column, Error, Expr, Function, Result, Roster, Type, Value};
 use language::{Change, Edit, Effect, JoinedChange};
 
 use crate::apply::{is_true, not, only_if, substituted};
@@ -24,7 +24,12 @@ const CONSTANT_ROWS_MAX: usize = 4_000_000;
 /// Runs plans on the tables as they are just before the statement.
 pub trait Reader: Sync {
     /// All rows of a plan that is not yet optimised.
-    fn rows(&self, plan: Plan) -> impl Future<Output = Result<Vec<Vec<Value>>>> + Send;
+    fn batch(&self, plan: Plan) -> impl Future<Output = Result<Batch>> + Send;
+
+    /// The same, as single values.
+    fn rows(&self, plan: Plan) -> impl Future<Output = Result<Vec<Vec<Value>>>> + Send {
+        async { Ok(self.batch(plan).await?.values().collect()) }
+    }
 
     /// A name for the values of such a plan's one column, if they are better left where they are. `_tested` is looked for among them.
     fn roster(&self, _plan: Plan, _tested: &Expr) -> impl Future<Output = Result<Option<Roster>>> + Send {
@@ -67,9 +72,12 @@ pub async fn few_rows(plan: Plan, reader: &impl Reader) -> Result<Vec<Vec<Value>
 
 /// Absent if there are too many.
 pub(crate) async fn bounded(plan: Plan, reader: &impl Reader) -> Result<Option<Vec<Vec<Value>>>> {
-    let count = Expr::Literal(Value::Int(CONSTANT_ROWS_MAX as i64 + 1), Type::Int8);
-    let rows = reader.rows(Plan::Limit { input: Box::new(plan), offset: Expr::null(Type::Int8), count }).await?;
-    Ok((rows.len() <= CONSTANT_ROWS_MAX).then_some(rows))
+    Ok(bounded_batch(plan, reader).await?.map(|batch| batch.values().collect()))
+}
+
+async fn bounded_batch(plan: Plan, reader: &impl Reader) -> Result<Option<Batch>> {
+    let batch = reader.batch(plan.first(CONSTANT_ROWS_MAX as u64 + 1)).await?;
+    Ok((batch.rows <= CONSTANT_ROWS_MAX).then_some(batch))
 }
 
 /// The columns of the statement's plan that hold new values.
@@ -217,13 +225,13 @@ impl RowFunction {
             self.values.extend(given.iter().map(|column| (*column, tested[0].clone())));
             Expr::Call { function: Function::Among(roster.into()), args: tested, ty: Type::Bool }
         } else {
-            let Some(mut rows) =
-                bounded(distinct(side, [&key_columns[..], &given].concat(), &mut self.fresh), reader).await?
-            else {
-                return Ok(false);
+            let side = distinct(side, [&key_columns[..], &given].concat(), &mut self.fresh);
+            let Some(rows) = bounded_batch(side, reader).await? else { return Ok(false) };
+            let can_match = |row: &u32| {
+                keys.iter().zip(&rows.columns).all(|(key, own)| key.nulls_equal || !own.is_null(*row as usize))
             };
-            rows.retain(|row| keys.iter().zip(row).all(|(key, value)| key.nulls_equal || !value.is_null()));
-            let row_count = rows.len();
+            let rows = rows.take(&Vec::from_iter((0..rows.rows as u32).filter(can_match)));
+            let row_count = rows.rows;
             let table = Constants::new(tested, rows);
             if table.row_count() < row_count && !(join.is_last_test && open.is_empty()) {
                 return Ok(false);
@@ -278,8 +286,8 @@ async fn outcomes(
     reader: &impl Reader,
 ) -> Result<(Constants, bool)> {
     let (plan, key) = plan_of_outcomes(joined, plan, reads, wanted);
-    let rows = bounded(plan, reader).await?.ok_or_else(too_many)?;
-    let row_count = rows.len();
+    let rows = bounded_batch(plan, reader).await?.ok_or_else(too_many)?;
+    let row_count = rows.rows;
     let table = Constants::new(key, rows);
     let has_choice = table.row_count() < row_count;
     Ok((table, has_choice))

@@ -1,21 +1,19 @@
 //! A change whose lookups are too large to be made at once.
 
 use algebra::{Fresh, Plan};
-use exact::{Aggregate, Fold, Result, Type, Value};
+use exact::{Aggregate, Batch, Fold, Result, Type, Value};
 use language::{BoundMerge, JoinedChange, Table};
 
 use crate::constants::Constants;
 use crate::inline::{looking_up, new_values, plan_of_outcomes};
 use crate::merge::{Matched, edits_for};
 
-type Lot = Vec<Vec<Value>>;
-
 /// Its rows can be divided into *lots*, as long as all with one key are in the same. No stored row is then met by the edits of two.
 pub struct Divisible<'a> {
     pub rows: Plan,
     /// The key is so many of their first columns.
     pub key_width: usize,
-    pub edits_of: Box<dyn Fn(Lot) -> Matched + Send + Sync + 'a>,
+    pub edits_of: Box<dyn Fn(Batch) -> Matched + Send + Sync + 'a>,
 }
 
 impl<'a> Divisible<'a> {
@@ -32,7 +30,8 @@ impl<'a> Divisible<'a> {
         // Like pairs are counted, or they would all be in one lot.
         let count = (Fresh::after([&merge.pairs]).column(Type::Int8), Aggregate::new(Fold::Count, true.into(), false)?);
         let rows = merge.pairs.clone().aggregate(merge.pairs.columns(), vec![count]);
-        let edits_of = |mut lot: Lot| {
+        let edits_of = |lot: Batch| {
+            let mut lot = Vec::from_iter(lot.values());
             let take_count = |pair: &mut Vec<Value>| match pair.pop() {
                 Some(Value::Int(count)) => count as u64,
                 _ => unreachable!("a count is an integer"),

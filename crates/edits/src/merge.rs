@@ -4,7 +4,7 @@
 //! identity, but those that agree in all that the statement reads fare alike. So both edits look rows up by those columns.
 //! No row may be changed twice, and that is so just if the edits change as many rows as there were pairs.
 
-use exact::{Code, Error, Expr, Function, Result, Type, Value};
+use exact::{Batch, Code, Error, Expr, Function, Result, Type, Value};
 use language::{BoundMerge, Edit, Table};
 
 use crate::apply::is_true;
@@ -30,11 +30,12 @@ pub fn edits_for(merge: &BoundMerge, table: &Table, pairs: Vec<Vec<Value>>) -> V
     let deletes = |pair: &Vec<Value>| matches!(pair[merge.reads.len()], Value::Int(action) if merge.actions[action as usize].is_empty());
     let (deleted, updated): (Vec<_>, Vec<_>) = pairs.into_iter().partition(deletes);
     let key = Vec::from_iter(merge.reads.iter().map(|position| Expr::from(table.column(*position))));
+    let by_column = |pairs: &[Vec<Value>]| Batch::from_rows(pairs, merge.pairs.columns().iter().map(|it| it.ty));
     if !deleted.is_empty() {
-        edits.push(Edit::Delete { condition: Constants::new(key.clone(), deleted).has_key() });
+        edits.push(Edit::Delete { condition: Constants::new(key.clone(), by_column(&deleted)).has_key() });
     }
     if !updated.is_empty() {
-        let (condition, found) = Constants::new(key, updated).into_found();
+        let (condition, found) = Constants::new(key, by_column(&updated)).into_found();
         let set = merge.set.iter().zip(1..).map(|(at, place)| (*at, new_value(merge, table, &found, *at, place)));
         edits.push(Edit::Update { set: set.collect(), condition });
     }

@@ -150,7 +150,7 @@ impl Expr {
         let (range, safe) = match (function, ranges.as_deref()) {
             (IsNull, _) => (truths(true, args[0].nullable), true),
             (NotNull(_) | Presumed(_), _) => (args[0].range.clone(), !args[0].nullable),
-            (Lookup(mapping), _) => (mapping.bounds(self.ty()).range, true),
+            (Lookup(mapping), _) => (mapping.bounds().range, true),
             (NullIf | Canonical, _) => (args[0].range.clone(), true),
             (Not, _) => (truths(args[0].can_be(true), args[0].can_be(false)), true),
             (Same, _) if args.iter().any(|arg| arg.nullable) => (None, true),

@@ -8,6 +8,7 @@
 
 mod accumulator;
 mod aggregate;
+mod batch;
 mod bounds;
 mod calendar;
 mod cells;
@@ -23,6 +24,7 @@ mod fused;
 mod hash;
 mod interval;
 mod kernel;
+mod key_index;
 mod mapping;
 mod member_type;
 mod members;
@@ -47,6 +49,7 @@ mod zone;
 
 pub use accumulator::Accumulator;
 pub use aggregate::{Aggregate, Fold};
+pub use batch::Batch;
 pub use bounds::Bounds;
 pub use cells::Cells;
 pub use columns::Columns;
@@ -61,6 +64,7 @@ pub use fused::{
 };
 pub use interval::Interval;
 pub use kernel::{MAX_KERNEL_SCALE, lanes};
+pub use key_index::KeyIndex;
 pub use mapping::Mapping;
 pub use member_type::MemberType;
 pub use members::Members;

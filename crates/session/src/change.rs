@@ -206,7 +206,8 @@ impl Tables<'_> {
 }
 
 impl edits::Reader for Tables<'_> {
-    async fn rows(&self, plan: Plan) -> Result<Vec<Vec<Value>>> {
-        ask::values(self.call, self.run(plan).await?).await
+    async fn batch(&self, plan: Plan) -> Result<Batch> {
+        let columns = plan.columns();
+        ask::batch(self.call, self.run(plan).await?, columns).await
     }
 }

@@ -43,7 +43,7 @@ pub(crate) async fn change_in_lots(
     let (mut pairs, mut changed, mut withheld, key_width) = (0, 0, NewFiles::default(), change.key_width);
     let rows_of = |lot| {
         let own = stream::iter(held.batches().to_vec()).map(move |batch| Ok(part(&batch, key_width, lot, lots)));
-        ask::values(call, own.boxed())
+        ask::batch(call, own.boxed(), change.rows.columns())
     };
     for lot in 0..lots {
         let matched = (change.edits_of)(rows_of(lot).await?);

@@ -493,14 +493,15 @@ impl<S: Subqueries> Earlier<'_, S> {
 }
 
 impl<S: Subqueries> edits::Reader for Earlier<'_, S> {
-    async fn rows(&self, plan: Plan) -> Result<Vec<Vec<Value>>> {
+    async fn batch(&self, plan: Plan) -> Result<exact::Batch> {
         let is_open = |node: &Plan| node.exprs().into_iter().any(exact::Expr::has_parameter);
         if !self.database.call.point.is_empty() && self.database.edited(plan.clone()).contains(&is_open) {
             return Err(Error::new(Code::DECLINED, "a subquery differs from point to point"));
         }
         let (step, earlier) = (&self.what_if.steps()[self.count], self.what_if.first(self.count));
         let database = Box::new(Database { is_for_subquery: true, ..self.database.clone() });
-        values(database.call, self.subqueries.rows(plan, step, earlier, &database).await?).await
+        let columns = plan.columns();
+        batch(database.call, self.subqueries.rows(plan, step, earlier, &database).await?, columns).await
     }
 
     async fn roster(&self, plan: Plan, tested: &Expr) -> Result<Option<Roster>> {
@@ -551,13 +552,22 @@ pub fn bytes_as_values(batch: &term_executor::Batch) -> usize {
     COPIES * (batch.size_bytes() + batch.rows * (1 + batch.columns.len()) * size_of::<Value>())
 }
 
-/// All the rows, as single values. They are refused once they and their copies would pass the memory for results.
-pub async fn values(call: &Call, mut batches: dataflow::Batches) -> Result<Vec<Vec<Value>>> {
-    let mut held = call.dataflow.node.transit.hold();
-    let mut rows = vec![];
+/// All the rows, as single values.
+pub async fn values(call: &Call, batches: dataflow::Batches) -> Result<Vec<Vec<Value>>> {
+    Ok(within_bounds(call, batches).await?.iter().flat_map(exact::Batch::values).collect())
+}
+
+/// All the rows, which have these columns.
+pub async fn batch(call: &Call, batches: dataflow::Batches, columns: Vec<exact::Column>) -> Result<exact::Batch> {
+    Ok(exact::Batch::concat(&within_bounds(call, batches).await?, columns.iter().map(|column| column.ty)))
+}
+
+/// They are refused once they and their copies would pass the memory for results.
+async fn within_bounds(call: &Call, mut batches: dataflow::Batches) -> Result<Vec<exact::Batch>> {
+    let (mut held, mut all) = (call.dataflow.node.transit.hold(), vec![]);
     while let Some(batch) = batches.try_next().await? {
         held.count(bytes_as_values(&batch))?;
-        rows.extend((0..batch.rows).map(|row| batch.columns.iter().map(|column| column.value(row)).collect()));
+        all.push(batch);
     }
-    Ok(rows)
+    Ok(all)
 }

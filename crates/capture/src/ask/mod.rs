@@ -42,7 +42,7 @@ use statement::{Call, ResultShape, Rows, Scope};
 
 pub(crate) use self::attempts::{admit, check_for_rerun, tell_of_misses};
 pub(crate) use self::compose::splice;
-pub use self::database::{bytes_as_values, values};
+pub use self::database::{batch, bytes_as_values, values};
 pub(crate) use self::fault::first_fault;
 pub use self::fault::run_statements;
 use self::naming::declaration_now;

@@ -51,7 +51,7 @@ pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Option<Ve
         (Greatest | Least, [first, rest @ ..]) => {
             rest.iter().try_fold(first.clone(), |best, next| extreme(function, &best, next))
         }
-        (Lookup(mapping), key) => Some(mapping.get_all(key, ty)),
+        (Lookup(mapping), key) => Some(mapping.get_all(key)),
         (Concat, _) => Some(Vector { ty, len, data: Data::Text(text::written(args)?), nulls: None }),
         _ if !function.is_strict() => None,
         _ if args.iter().any(Vector::is_all_null) => Some(Vector::constant(Value::Null, ty, len)),

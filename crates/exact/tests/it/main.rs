@@ -4,6 +4,7 @@ mod foreign;
 mod functions;
 mod generate;
 mod lanes;
+mod lookups;
 mod nested;
 mod postgresql;
 mod running;
