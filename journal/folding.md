@@ -70,3 +70,14 @@ The second and third were [folded later](levels-that-may-doubt.md), in cached le
 - A division by 12 or 60. The remainder could be a key, but the places at which PostgreSQL rounds depend on the scenario.
 - Integers such as `quantity * price + fee`, where no two rows can stand for all that might overflow.
 - A sum of inner sums over several variables, and a key that determines another only in the data, as a basket does its store.
+
+## A `DISTINCT` count under a `ROLLUP`
+
+Families did not reach it. The binder first groups by all keys and by the counted value, and sums and counts both passed through those groups: 440,000 of them in `supply_base`, where the sums need 144.
+
+Marking those subtotals in the binder would have been simplest. But a capture's plan is compared with its text's at an upgrade, so every such capture would have been put in doubt.
+Taking the sums through the subtotals (`through`) would have run the product with the sets for each row. So the cut now gives the sums a copy, and drops from it the keys that nothing reads (`subtotals`).
+That has to happen in the finest level: later ones have casts above their sums, which count as able to fail.
+
+At five million rows and in one run each, `cheese_sells_better` went from 50 ms to 4.7 and `an_outlet_changes_division` from 54 to 19. The second build was less optimised around the executor, and most of the 4.7 is that.
+The second still regroups a row for each farm, outlet and month. Sets of bits would end that, and were not built. A `min` or `max` beside the count keeps the old way.

@@ -122,7 +122,7 @@ fn the_logs_of_a_local_cluster_are_their_owners_alone() {
 fn other_nodes_log_a_statement_under_the_same_id() {
     let mut service = Service::start(WHATIF, 3).unwrap();
     for node in 0..3 {
-        service.restart_with(node, &[("WHATIF_LOG", "audit=info,cluster::gather=debug")]).unwrap();
+        service.restart_with(node, &[("WHATIF_LOG", "info,cluster::gather=debug")]).unwrap();
         service.connect(node).unwrap();
     }
     crate::cluster::await_all_at_work(&service).unwrap();
@@ -134,7 +134,7 @@ fn other_nodes_log_a_statement_under_the_same_id() {
     let lines: Vec<Value> = service.log().lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
     let id = &lines.iter().find(|line| line["sql"] == sql).unwrap()["span"]["id"];
     let served = Vec::from_iter(lines.iter().filter(|line| line["message"] == "served a request"));
-    assert!(served.iter().any(|line| line["span"]["id"] == *id));
+    assert!(id.is_string() && served.iter().any(|line| line["span"]["id"] == *id));
     assert!(served.iter().all(|line| line["span"]["name"] == "statement"), "{served:?}");
 }
 

@@ -1,0 +1,25 @@
+# Percentiles of large groups
+
+## The problem
+
+A percentile is a window, so all rows of a partition met on one node, and a grand total is one partition. `with_demand` has two percentiles of every customer's bill under a `ROLLUP`.
+[On 200 machines](where-the-time-goes.md) it took 10 s alone, where each holder's share of the arithmetic is some milliseconds. It was left out of every run of the hour.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Count equal values first | It is done where values repeat. A node's 50,000 bills hardly do within a group. |
+| Take the least and the greatest of the shards' own percentiles as bounds | It suits any type. But a shard has only 100 rows of a small group, so a third of all rows would lie between the bounds, and each shard would sort. |
+| Buckets of equal width between the extremes | One more round, and a single large customer puts all others into one bucket. |
+| Buckets by a logarithm | Floats are computed a row at a time, and nothing promises that `ln` never falls. |
+| **Buckets by sign, magnitude and two digits** | Chosen. It is exact arithmetic that a kernel can do, and needs no knowledge of the range. |
+
+The rounds are a plan, made when a window is staged. So they have no operator or message of their own, and circuits wire them like any stages.
+Nor is the rule for ranks written again: the rows outside the open buckets count as copies of their least value, and the usual percentile of counted values does the rest.
+
+The price is that the rows are computed three times. So it is done only above a million rows, in few partitions, and where those rows are not a small outcome of a large scan.
+
+## What it leaves
+
+Values that differ only in their later digits, such as dates or ids of one length, share a bucket and are all gathered, after two more rounds. A ranking of all customers is still on one node.
