@@ -18,7 +18,17 @@ A percentile is a window, so all rows of a partition met on one node, and a gran
 The rounds are a plan, made when a window is staged. So they have no operator or message of their own, and circuits wire them like any stages.
 Nor is the rule for ranks written again: the rows outside the open buckets count as copies of their least value, and the usual percentile of counted values does the rest.
 
-The price is that the rows are computed three times. So it is done only above a million rows, in few partitions, and where those rows are not a small outcome of a large scan.
+## What it gained, and a wrong guess
+
+Four local nodes on four quiet cores, with three million customers under a `ROLLUP`. One run each; the second build was less optimised around the executors. The answers were equal.
+
+| s | Before | In rounds |
+|---|--:|--:|
+| A scenario that changes every bill, after the first | 1.1, 2.0, 1.8 | 0.29, 0.37, 0.29 |
+| The plain query | 1.1, 1.1 | **3.4, 1.7** |
+
+The price is that the rows are computed three times, and we had guessed that two more passes cost a third of a sort. On the table executor they cost six times as much, which only more nodes make up for.
+So the rounds are taken above a million rows in few partitions, and only if the nodes are enough: from two to three for a scenario, from six to nine for a plain query, and more where the rows are a small outcome of a large scan.
 
 ## What it leaves
 

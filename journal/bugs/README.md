@@ -1,6 +1,7 @@
 # Every known bug
 
 Each has a page: how it showed, its cause, its fix and its test. 1171 are mended, and 48 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1167 are mended, and 49 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -46,7 +47,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1171 are mended
 | [A join on a unique key and a sum takes four to ten times as long as it did](join_on_a_unique_key_and_a_sum_is_five_times_slower.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
 | [The migration binds each view with a question twice for every schema](migration_binds_every_view_twice_for_each_schema.md) | slow |
-| [A percentile of a large group is found on one node](percentile_of_a_large_group_is_on_one_node.md) | slow |
 | [`trace()` of a chain of joins takes exponential time](trace_of_a_chain_of_joins_takes_exponential_time.md) | slow |
 | [A join whose result comes in waves pays for its copied side in each](waves_repeat_a_joins_copied_side.md) | slow |
 | [On twelve nodes, Larkspur's scenarios are slower than in 0.2.3, above all just after capturing](working_day_is_slower_after_a_capture.md) | slow |
@@ -1255,6 +1255,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1171 are mended
 | [A scenario that waits for its level waits over 4 s for a silent node](awaited_level_waits_for_a_silent_node.md) |  |
 | [A query with very many subqueries that can fail ran for a long time on a few rows](gated_plan_of_many_subqueries_is_slow.md) |  |
 | [A query with nested subqueries that could fail never ended](gates_of_nested_subqueries_multiply.md) | Such a subquery may fail though no row asks for it. |
+| [A percentile of a large group is found on one node](percentile_of_a_large_group_is_on_one_node.md) |  |
 | [Loads from S3 fetched too much, and gave up within seconds](s3_loads_waste_requests_and_give_up_early.md) |  |
 | [Writes wait a second or two when a voter stops cleanly](writes_wait_for_a_stopped_voter.md) | A voter's node takes 2 to 3 s to stop, where another takes 1.2. |
 

@@ -185,7 +185,7 @@ impl Planner<'_> {
         let spread = |key: &JoinKey| ours.distinct(&key.left).min(theirs.distinct(&key.right));
         let best = keys.iter().min_by_key(|key| (moved(key), Reverse(spread(key) as u64)))?;
         let copied = ours.rows.min(theirs.rows);
-        let nodes = self.nodes.min(SHARING_NODES_MAX).min(spread(best));
+        let nodes = if self.is_open { 1.0 } else { self.nodes }.min(SHARING_NODES_MAX).min(spread(best));
         let is_cheaper = nodes > 1.0 && moved(best) as f64 / nodes * COPIES_A_SHUFFLED_ROW < copied;
         (copied > self.gather_rows_max / if is_cheaper { COPIED_ONE_IN } else { 1.0 }).then(|| best.clone())
     }

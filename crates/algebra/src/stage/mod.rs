@@ -189,6 +189,8 @@ struct Planner<'a> {
     sources: &'a Sources,
     gather_rows_max: f64,
     nodes: f64,
+    /// Whether the stages are for circuits, which end at a shuffle.
+    is_open: bool,
     few_rows: f64,
     thresholds: Thresholds,
     /// The keys that statements could set, and are taken not to. Absent if nothing may be presumed.
@@ -211,6 +213,7 @@ impl<'a> Planner<'a> {
             sources,
             gather_rows_max: gather_rows_max as f64,
             nodes: nodes as f64,
+            is_open: false,
             few_rows: thresholds.shrink(FEW_ROWS) as f64,
             thresholds,
             presumed_fixed: None,

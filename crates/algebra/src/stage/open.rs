@@ -30,6 +30,7 @@ pub fn stage_open(
     sources: &Sources,
     fixes_keys: bool,
     gather_rows_max: u64,
+    nodes: usize,
     thresholds: Thresholds,
 ) -> Result<OpenStages> {
     let result = head.columns();
@@ -42,7 +43,8 @@ pub fn stage_open(
         hand_on_sort_keys(&mut body);
     }
     let columns = Vec::from_iter(Columns::from_iter(body.columns()).into_iter().filter(|own| wanted.contains(own)));
-    let mut planner = Planner::new(sources, gather_rows_max, 1, thresholds);
+    let mut planner = Planner::new(sources, gather_rows_max, nodes, thresholds);
+    planner.is_open = true;
     planner.presumed_fixed = fixes_keys.then(Settable::new);
     let staged = planner.stage(&home::Homes::new(), body.keep(columns.clone()), Goal::Table)?;
     let source = Source::Stage(staged.stages.len() as u32 - 1);

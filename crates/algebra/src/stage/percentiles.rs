@@ -21,8 +21,8 @@ const ROWS_MIN: f64 = 1_000_000.0;
 /// A smaller partition has hardly more rows than buckets.
 const PARTITION_ROWS_MIN: u64 = 2000;
 const PARTITIONS_MAX: f64 = 2000.0;
-/// To gather and sort a row costs as much as to read so many twice more.
-const READS_A_SORTED_ROW: f64 = 3.0;
+/// A row of a table costs the rounds as much as so many cost to gather and sort. A circuit's costs as much as one.
+const SORTED_ROWS_A_READ: u64 = 4;
 
 /// The powers of ten below which values have buckets of their own.
 const MAGNITUDES: std::ops::RangeInclusive<i32> = -4..=12;
@@ -144,10 +144,11 @@ impl Planner<'_> {
             _ => {}
         });
         let partitions: f64 = window.partition.iter().map(|key| estimate.distinct(&(*key).into())).product();
+        let cost = if self.is_open { 1 } else { self.thresholds.shrink(SORTED_ROWS_A_READ) };
         estimate.rows > self.gather_rows_max.min(ROWS_MIN)
             && partitions <= PARTITIONS_MAX
             && partitions * self.thresholds.shrink(PARTITION_ROWS_MIN) as f64 <= estimate.rows
-            && estimate.rows * self.nodes * READS_A_SORTED_ROW > scanned
+            && (scanned + estimate.rows) * cost as f64 / self.nodes < estimate.rows
             && !has_limit
             && is_steady(rows)
     }

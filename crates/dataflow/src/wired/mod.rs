@@ -195,7 +195,14 @@ impl Dataflow {
         }
         let plan = without_aliases(open.plan.clone());
         let cut = |sources: &Sources| {
-            algebra::stage_open(plan.clone(), sources, fixes_keys, self.gather_limit_rows, *thresholds)
+            algebra::stage_open(
+                plan.clone(),
+                sources,
+                fixes_keys,
+                self.gather_limit_rows,
+                cluster.node_count(),
+                *thresholds,
+            )
         };
         let mut staged = cut(&sources)?;
         let (last, earlier) = staged.staged.stages.split_last().expect("a plan has a last stage");

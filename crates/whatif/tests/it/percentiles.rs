@@ -34,7 +34,7 @@ fn is_in_rounds(client: &mut Connection, statement: &str) -> Result<bool> {
 fn percentiles_in_rounds_are_postgresqls() -> Result<()> {
     let (service, oracle) = (Service::start(WHATIF, 3)?, Oracle::start()?);
     let (mut ours, mut theirs) = (service.connect(0)?, oracle.client()?);
-    ours.execute("SET gather_limit_rows = 100")?;
+    ours.execute("SET gather_limit_rows = 100; SET shrink_thresholds = 4")?;
     for seed in oracle::seeds(0..4) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let digits = [5, 7, 11, 16][seed as usize % 4];
