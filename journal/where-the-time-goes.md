@@ -67,3 +67,7 @@ At the limit the hour needs 0.3 of a core from each node: 50 programs of 1.2 ms 
 1. The machines are busy, so give each less to do: cheaper terms, circuits that outlast a refresh and fit, and no level that is tried again and again.
 2. Under load the tail is a line, so admit less and in one order, and move shards from slow machines.
 3. Alone the tail is a pause. Hedge light work once nine in ten of its siblings are done.
+
+## The question for 24 machines
+
+The gate prices work by the holders' clocks, and was tuned on local nodes whose cores nobody steals. Do real links, unequal processors and hosts' pauses undo it? One placement group of 24 machines with two cores has all three.
