@@ -2,7 +2,7 @@
 
 ## The problem
 
-A statement that joins another table becomes a lookup in constants. `each_account_answers_a_rise` joins about 100,000 elasticities by account and meter, and took 708 ms: as long as DuckDB's whole rerun.
+A statement that joins another table becomes a lookup in constants. `each_account_answers_a_rise` joins 100,000 elasticities by account and meter, and took 708 ms: as long as DuckDB's whole rerun.
 Its profile had no arithmetic near the top. Two fifths went to making the lookups, two fifths to searching them, and an eighth to freeing them.
 
 Each row was a list of single values on the heap, and each text in it a counted allocation. The keys were copied for the test that a row is there, for each value, and for each one's hash table. A search put a row's key together again.

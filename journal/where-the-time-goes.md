@@ -71,3 +71,27 @@ At the limit the hour needs 0.3 of a core from each node: 50 programs of 1.2 ms 
 ## The question for 24 machines
 
 The gate prices work by the holders' clocks, and was tuned on local nodes whose cores nobody steals. Do real links, unequal processors and hosts' pauses undo it? One placement group of 24 machines with two cores has all three.
+
+## On 24 machines, with the gate
+
+**They do not undo it, and it does not meet the targets** ([raw](../scale/results/24-gate)). These machines happened to lack AVX-512, so every kernel was interpreted, and a scan cost two to three times what it did on the 200.
+Each had 15 million calls. People and programs came at the full rate, and quotes and new calls at these nodes' share. It was 100 s without a loss and without `with_demand`, one run each, on seed 7241.
+
+The gate's build is from before its last mends, and also has circuits that follow a refresh and sorted leaves. The door's is that of the 200 machines, started on the same folders a minute before its run. So the rows differ by more than the gate.
+
+| In time | Everyday | Quotes | Programs | Others | Tariffs | The longest wait | The longest batch | … until shown |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The door | 66% | 87% | 5% | 26% | 22% | 21 s | 2.6 s | 14 s |
+| The gate | 82% | 96% | 81% | 49% | 36% | 30 s | 2.5 s | 18 s |
+
+| With the gate, ms | Sent | Refused | Limit | Typical | Half have the request | Half are done | 90% are | The last is | The median holder took |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Programs | 5,050 | 9% | 5 | 499 | 18 | 51 | 278 | 482 | 24 |
+| Larkspur's others | 407 | 28% | 20 | 254 | 35 | 98 | 162 | 235 | 30 |
+| The tariffs' | 1,339 | 51% | 20 | 952 | 23 | 380 | 695 | 932 | 226 |
+
+Here the typical wait is the coordinator's, for those that asked the holders. The mean machine computed for 52% of the time, spent 31% on messages, timers and the kernel, and was idle for 12%.
+
+- **The voters are the tail.** Four of the five were last in 55% of the statements, and one alone in 35%, though none has a slow processor. In a cluster of 24 they hold a full share of the shards.
+- **People are refused more than programs,** which is the wrong way round. Their scans ask 0.85 of the line even after the refusals, and the programs 0.27.
+- **Nearly all waits of over 5 s began in the first two seconds,** when no shape had a price yet.
