@@ -1,6 +1,7 @@
 # Every known bug
 
 Each has a page: how it showed, its cause, its fix and its test. 1172 are mended, and 47 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1172 are mended, and 48 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -533,7 +534,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1172 are mended
 | [A statement that begins just as a `RESTORE` commits has the old time zones](statement_that_meets_a_restore_has_the_old_time_zones.md) | A look into memory for each name. |
 | [A statement's error is lost beside a sweep that has no points](statements_error_is_lost_beside_a_sweep_without_points.md) | A sweep without points fails on a faulty scenario also where it stands alone. |
 | [A statement's question computed in a column's type of today](statements_question_computes_in_todays_type.md) |  |
-| [Beside a percentile, `string_agg` over sorted rows takes the percentile's order](string_agg_takes_the_order_of_a_percentile.md) | None. An older capture of this shape keeps its order until its next refresh, since any order of peers passes for the same plan. |
+| [Beside a percentile, `string_agg` over sorted rows takes the percentile's order](string_agg_takes_the_order_of_a_percentile.md) | None. An older capture of this shape [is put in doubt](upgrade_trusts_a_string_agg_in_a_percentiles_order.md). |
 | [A subquery inside FROM failed on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | Only in a second try, which tests those conditions twice. |
 | [A key that holds another key's subquery was NULL in its own subtotals](subquery_key_inside_another_key.md) | A capture that was made of such a query before has to be refreshed. [Rarer forms still differ](key_that_is_shown_twice_has_other_subtotals.md). |
 | [A key with a subquery that two grouping sets list was NULL in one](subquery_key_listed_twice.md) | A capture that was made of such a query before has to be refreshed. |
@@ -594,6 +595,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1172 are mended
 | [The upgrade gives a view over `what_if()` in a schema the columns of a namesake in `public`](upgrade_swaps_the_columns_of_a_view_over_what_if_in_a_schema.md) | An older call with such namesakes goes by the columns of each use, until its view is made again. |
 | [An upgrade trusted a capture that 0.4 had bound wrongly](upgrade_trusts_a_capture_that_0_4_planned_otherwise.md) | A migration binds each capture once, and one that differs twice. |
 | [After the upgrade, a capture was rerun over instants that 0.4 had taken for local clocks](upgrade_trusts_a_pin_with_misread_timestamps.md) |  |
+| [The upgrade trusts a capture whose `string_agg` has a percentile's order](upgrade_trusts_a_string_agg_in_a_percentiles_order.md) | Such a capture over rows without an order is in doubt too, though any order was right for it. |
 | [An upload lost rows, quotes and digits](upload_is_typed_and_loaded_by_two_readers.md) | The page reads a file twice, and its libraries are 87 kB larger. A file that is not in UTF-8 or UTF-16 is refused, where its `COPY` could be given an `ENCODING`. |
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
 | [An upload without a header changed its first row](upload_without_a_header_changes_its_first_row.md) |  |

@@ -12,4 +12,4 @@ Found by: a new golden script for the order of equal values
 
 **Test.** The end of `golden/equal_values.slt`.
 
-**Cost.** None. An older capture of this shape keeps its order until its next refresh, since any order of peers passes for the same plan.
+**Cost.** None. An older capture of this shape [is put in doubt](upgrade_trusts_a_string_agg_in_a_percentiles_order.md).

@@ -42,20 +42,37 @@ fn drop_idle_sorts(plan: &mut Plan, does_order_show: bool) {
 
 /// Whether a capture whose query is `bound` so could have kept this plan. It has gates if it failed without.
 pub fn is_kept_form(kept: &Plan, bound: &Plan) -> bool {
-    let plain = |mut plan: Plan| {
-        plan.walk_mut(&mut |node| {
-            // Any order of peers is right if it leaves no tie.
-            if let Plan::Window { window, .. } = node {
-                window.tie_breakers.clear();
-            }
-        });
-        // Where a version puts its gates changes no row.
-        form_of_its_rows(plan.without_side_checks().without_gates())
-    };
+    // Where a version puts its gates changes no row.
+    let plain = |plan: Plan| form_of_its_rows(plan.without_side_checks().without_gates());
     kept == bound || {
         let kept = plain(kept.clone());
-        kept == plain(bound.clone()) || bound.clone().gated().is_ok_and(|gated| kept == plain(gated))
+        let is_kept = |plan: Plan| are_alike_but_for_further_ties([kept.clone(), plain(plan)]);
+        is_kept(bound.clone()) || bound.clone().gated().is_ok_and(is_kept)
     }
+}
+
+/// A window's first tie-breakers may be an order that its rows inherit, so they count. One that only breaks further ties has no other order.
+fn are_alike_but_for_further_ties(mut plans: [Plan; 2]) -> bool {
+    let [ours, theirs] = plans.each_mut().map(|plan| {
+        let mut counts = vec![];
+        // In the same order as below, which `walk` does not have.
+        plan.walk_mut(&mut |node| {
+            if let Plan::Window { window, .. } = node {
+                counts.push(window.tie_breakers.len());
+            }
+        });
+        counts
+    });
+    let [one, other] = plans.map(|mut plan| {
+        let mut shared = ours.iter().zip(&theirs).map(|(one, other)| *one.min(other));
+        plan.walk_mut(&mut |node| {
+            if let Plan::Window { window, .. } = node {
+                window.tie_breakers.truncate(shared.next().unwrap_or(0));
+            }
+        });
+        form_of_its_rows(plan)
+    });
+    one == other
 }
 
 /// Whether the capture's definition, over the views of today, comes to the query that it has.

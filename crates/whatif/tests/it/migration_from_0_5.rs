@@ -3,6 +3,7 @@
 use anyhow::Result;
 use bench::Service;
 
+use crate::WHATIF;
 use crate::cluster::await_health;
 use crate::formats::tar;
 use crate::migration::{Archived, formats};
@@ -63,4 +64,15 @@ fn a_backup_is_restored_whole() -> Result<()> {
     // The first refresh after any restore starts afresh.
     service.connect(0)?.execute("REFRESH CAPTURE by_plan")?;
     check_is_built_on(&service)
+}
+
+/// See `borrowed-order.sql`.
+#[test]
+fn a_capture_whose_window_broke_its_ties_otherwise_is_in_doubt() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    std::fs::create_dir(service.data(0))?;
+    tar("--extract", &formats().join("borrowed-order.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    bench::golden::run(&service, &formats().join("borrowed-order.slt"))
 }
