@@ -232,6 +232,8 @@ No second reader has seen these yet.
 | `a_patched_sum_shows_the_places_of_the_rows_that_are_left` | **Less strict:** where every group loses its longest values, the answer is checked but not the work. A circuit adds those groups up again. |
 | `evaluator.rs` | The queries and statements stay. Bounds on the rows computed take the place of the names of the evaluator's steps. Two tests of errors went, whose twins are in `circuits.rs`, and two of missing baselines became one of a missing circuit. **`a_scenario_that_names_a_key_goes_to_its_shard_alone` went without a twin,** since that does not hold. Nor is it demanded that a `WITH` query is computed once, or that a change to all of a sum's rows spares a `DISTINCT` count. |
 | `provisioning.rs` | The ways of scans are demanded as before. Where a patch was to skip terms, a circuit must compute under 5,000 of 566,000 rows, and under 100 in the second test. |
+| `terms_that_cannot_fold_are_sorted_by_what_a_scattered_change_picks` | It demanded a cached level, which is no longer made there since a circuit's leaf has that order. Now the picked terms must be found without a sieve, by either. **No test demands a level that is made only for its order.** |
+| `a_circuit_that_is_wanted_displaces_those_that_nobody_has_asked` | Its scenario changed both sides of a product, and with sorted leaves no longer fitted the 12 MiB that so small a node gives it. It now changes a row that the query drops. What it demands of eviction is the same. |
 | `fuzz.rs` | The run without circuits now tests scans. The evaluator's twelve ways are no longer demanded. |
 
 ## `character` is a type

@@ -43,8 +43,6 @@ pub struct Dataflow {
     pub is_awaited: bool,
     /// Whether it fills the cache. An analyst may then come to wait for it at any time.
     pub fills_cache: bool,
-    /// Whether its plans are known to read few terms, however large their tables are.
-    pub is_light: bool,
     /// Whether something larger starts again if this is crowded out.
     pub is_part_of_attempt: bool,
 }

@@ -7,14 +7,14 @@ use algebra::{Goal, Plan, Runs, Source, Stage, Staged};
 use exact::Result;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
-use term_executor::Trace;
+use term_executor::{Batch, Part, Trace};
 
 use crate::budget::is_over_budget;
 use crate::input::{Input, Inputs, statistics};
 use crate::node::{Batches, Dataflow};
 use crate::shards::ShardTask;
 use crate::stand_in;
-use crate::step::{Executor, Step};
+use crate::step::{Executor, Step, slices};
 
 /// A plan that is running.
 pub struct Flow {
@@ -88,6 +88,9 @@ impl Dataflow {
 
     /// The same, staged for this goal.
     pub async fn run_awaited(&self, plan: Plan, inputs: Inputs, executor: Executor, goal: Goal) -> Result<Flow> {
+        if let Some(batches) = at_hand(&plan, &inputs) {
+            return Ok(Flow { batches, report: RunReport { nodes: 1, traces: vec![Some(Trace::default())] } });
+        }
         let awaited = Dataflow { is_awaited: true, ..self.clone() };
         let unstaged = stand_in::reads_shards(&inputs).then(|| plan.clone());
         let run = |Staged { stages, .. }| match unstaged.as_ref().filter(|_| shuffles(&stages) > 0) {
@@ -223,6 +226,17 @@ impl Dataflow {
         }
         Ok((Input::Waves(task), None, self.cluster.node_count()))
     }
+}
+
+/// The plan's rows, if it only picks columns of some that are in memory. So it is with most that a circuit gives.
+fn at_hand(plan: &Plan, inputs: &Inputs) -> Option<Batches> {
+    let scan = if let Plan::Keep { input, .. } = plan { input } else { plan };
+    let Plan::Scan { source, columns } = scan else { return None };
+    let Input::Rows(held) = inputs.get(source)?.clone() else { return None };
+    let [Part::Rows(all)] = &held.parts()[..] else { return None };
+    let values = |wanted| columns.iter().find(|(_, own)| *own == wanted).map(|(at, _)| all.columns[*at].clone());
+    let columns = plan.columns().into_iter().map(values).collect::<Option<_>>()?;
+    Some(slices(Batch { rows: all.rows, columns }).inspect(move |_| _ = &held).boxed())
 }
 
 fn shuffles(stages: &[Stage]) -> usize {

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use tables::Found;
 use term_executor::{Answer, Batch, Limits, Outcome, Remainder, Trace};
 
-pub(crate) use self::opened::scan_part;
-use self::opened::{AllOpened, Opened, parts_of, slices};
+use self::opened::{AllOpened, Opened, parts_of};
+pub(crate) use self::opened::{scan_part, slices};
 pub(crate) use self::request::StepRequest;
 use crate::budget::Held;
 use crate::input::{Input, Inputs};

@@ -38,7 +38,7 @@ pub(crate) fn weigh(plan: &Plan, inputs: &Inputs, executor: Executor, dataflow: 
         };
         // A term costs as much as its pairs with a vector's worth of points.
         let times = inputs.get(&Source::points()).map_or(1, |points| points.rows().div_ceil(exact::SLACK_ROWS as u64));
-        let terms = if dataflow.is_light { 0 } else { inputs.iter().map(read).sum::<u64>() * times };
+        let terms = inputs.iter().map(read).sum::<u64>() * times;
         return Weight {
             priority: if terms <= interactive_terms { Priority::Interactive } else { Priority::Scan },
             guess: guess(terms, TERM_NS),

@@ -98,7 +98,6 @@ impl Engine {
             thresholds: Default::default(),
             is_awaited: false,
             fills_cache: false,
-            is_light: false,
             is_part_of_attempt: false,
         };
         let loads =

@@ -692,7 +692,6 @@ impl Session {
             thresholds: settings.thresholds(),
             is_awaited: false,
             fills_cache: false,
-            is_light: false,
             is_part_of_attempt: false,
         }
     }

@@ -3,7 +3,7 @@
 //! | They are built | By | Where |
 //! |---|---|---|
 //! | after a capture's or a refresh's commit | the node that committed | everywhere |
-//! | when a node makes a capture warm, as after a restart | that node, at the lowest priority | its own |
+//! | when a node makes a capture warm, as after a restart | that node | its own |
 //! | with a level that is made on demand | the node that makes it | everywhere |
 //! | once a scenario has had to do without one, or has found it worn | its coordinator | everywhere |
 
@@ -78,7 +78,7 @@ impl Levels<'_> {
             Err(reason) => return unwired(reason, None),
         };
         let building = Building {
-            dataflow: Dataflow { is_awaited: true, ..dataflow.detached() },
+            dataflow: dataflow.detached(),
             wiring,
             inputs: open.inputs,
             parameters: baseline_parameters(self.capture),
@@ -196,8 +196,7 @@ pub(crate) fn build_later(dataflow: Dataflow, name: String) -> Progress {
             let Some(Capture { polynomials, .. }) = Capture::of(&found.entry)? else { return Ok(()) };
             let tables = |id| polynomials.input(&found, id);
             if let Some(_following) = following {
-                let awaited = Dataflow { is_awaited: true, ..dataflow.clone() };
-                build_circuits(&awaited, &found, &polynomials.content, &tables, Extent::Followed).await?;
+                build_circuits(&dataflow, &found, &polynomials.content, &tables, Extent::Followed).await?;
             }
             prepare(&dataflow, &found, &polynomials.content, &tables).await
         };
@@ -207,16 +206,15 @@ pub(crate) fn build_later(dataflow: Dataflow, name: String) -> Progress {
     progress
 }
 
-/// Builds them everywhere, with the priority of the scans that they are to spare.
+/// Builds them everywhere.
 pub(super) async fn prepare(
     dataflow: &Dataflow,
     found: &Found,
     polynomials: &Polynomials,
     tables: &(dyn Fn(u32) -> Input + Sync),
 ) -> Result<()> {
-    let awaited = Dataflow { is_awaited: true, ..dataflow.clone() };
     let extent = if polynomials.has_cached_level() { Extent::Wanted } else { Extent::Everywhere };
-    build_circuits(&awaited, found, polynomials, tables, extent).await
+    build_circuits(dataflow, found, polynomials, tables, extent).await
 }
 
 /// Begins on this node's own circuits of a capture whose terms it has just opened.

@@ -168,7 +168,7 @@ pub(crate) fn scan_part(part: &Part, positions: &[usize]) -> stream::BoxStream<'
     batches.map_ok(|batch| to_arrow(&batch)).boxed()
 }
 
-pub(super) fn slices(batch: Batch) -> Batches {
+pub(crate) fn slices(batch: Batch) -> Batches {
     let mut start = 0;
     let slices = std::iter::from_fn(move || {
         let slice =

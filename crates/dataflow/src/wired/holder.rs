@@ -243,10 +243,19 @@ impl Wire {
         let waits = !self.builds() && permit.is_none();
         let _turn = OptionFuture::from(waits.then(|| circuits.turn(key.part(&"following")))).await;
         let (known, kin) = (standing(circuits, &key), kin(circuits, &stage, shards));
-        let (Standing::Missing, Some(Ok(other))) = (&known, kin.first().map(|(_, it)| &it.outcome)) else {
+        let Some((other_key, other)) = kin.first().filter(|_| circuits.peek::<Kept>(&key).is_none()) else {
             return Ok(known);
         };
-        let is_wanted = is_wanted(circuits, &kin[0].0);
+        let is_wanted = is_wanted(circuits, other_key);
+        let Ok(other) = &other.outcome else {
+            return Ok(keep(
+                (stage, key),
+                step,
+                shards,
+                (Err(Unwired::TooLarge), "still_too_large"),
+                (other.room_bytes, false),
+            ));
+        };
         if self.aim == Aim::Follow && !is_wanted {
             return Ok(known);
         }
@@ -287,6 +296,9 @@ impl Wire {
             Standing::Ready(worn) => room_bytes(circuits, worn.size_bytes(), is_wanted),
             _ => room_bytes(circuits, 0, is_wanted),
         };
+        if circuits.peek::<Kept>(&key).is_some_and(|(kept, _)| kept.rules_out(room_bytes)) {
+            return Ok(Standing::Refused(Unwired::TooLarge));
+        }
         let memory_bytes = (room_bytes * BUILDING_TIMES).min(circuits.quota_bytes());
         let limits = Limits { memory_bytes, thresholds: step.dataflow.thresholds };
         let leaves = step.leaves(shards, cached).await?;
@@ -303,7 +315,9 @@ impl Wire {
             Err(error) => return Err(error),
         };
         forebears(circuits, &stage, shards).iter().for_each(|(key, _)| circuits.remove::<Kept>(key));
-        let standing = keep((stage, key), step, shards, outcome, (room_bytes, is_wanted));
+        // One that was only tried ahead is tried again with any more room.
+        let tried_bytes = if is_wanted { room_bytes } else { room_bytes / 2 };
+        let standing = keep((stage, key), step, shards, outcome, (tried_bytes, is_wanted));
         bug.map_or(Ok(standing), Err)
     }
 }

@@ -75,7 +75,7 @@ pub(super) fn is_wanted(circuits: &Cache, key: &Key) -> bool {
 pub(super) fn kin(circuits: &Cache, stage: &StageKey, shards: &[Shard]) -> Vec<(Key, Arc<Kept>)> {
     let mut all = circuits.all_keyed::<Kept>();
     all.retain(|(_, it)| {
-        it.stage.key != stage.key && it.stage.is_akin(stage) && it.shards == shards && it.outcome.is_ok()
+        it.stage.key != stage.key && it.stage.is_akin(stage) && it.shards == shards && it.is_heritable()
     });
     all.sort_by_key(|(key, _)| std::cmp::Reverse(key.manifest().write()));
     all
@@ -89,10 +89,20 @@ pub(super) fn forebears(circuits: &Cache, stage: &StageKey, shards: &[Shard]) ->
 }
 
 impl Kept {
+    /// A refresh may mend a baseline that fails, but hardly makes a circuit smaller.
+    fn is_heritable(&self) -> bool {
+        matches!(self.outcome, Ok(_) | Err(Unwired::TooLarge))
+    }
+
+    /// Whether it was too large, and a build with this much room is not worth trying either.
+    pub fn rules_out(&self, room_bytes: usize) -> bool {
+        matches!(self.outcome, Err(Unwired::TooLarge)) && room_bytes / 2 <= self.room_bytes
+    }
+
     pub fn standing(&self, circuits: &Cache) -> Standing {
         match &self.outcome {
             Ok(ready) => Standing::Ready(ready.clone()),
-            Err(Unwired::TooLarge) if room_bytes(circuits, 0, true) / 2 > self.room_bytes => Standing::Missing,
+            Err(Unwired::TooLarge) if !self.rules_out(room_bytes(circuits, 0, true)) => Standing::Missing,
             Err(reason) => Standing::Refused(*reason),
         }
     }

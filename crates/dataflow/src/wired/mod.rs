@@ -296,8 +296,7 @@ impl Dataflow {
         Ok(Ok(Wired { plan, inputs, stages }))
     }
 
-    /// Has the nodes build the circuits that they lack, for the baseline with these parameters. That is work of the lowest priority, unless
-    /// this dataflow `is_awaited`.
+    /// Has the nodes build the circuits that they lack, for the baseline with these parameters. That is bulk work.
     pub async fn build_circuits(
         &self,
         wiring: &Wiring,
@@ -322,7 +321,7 @@ impl Dataflow {
             let is_read = is_everywhere && number as usize + 1 < wiring.stages.len();
             let aim = if extent == Extent::Followed { Aim::Follow } else { Aim::Build { is_read, is_wanted } };
             let step = stage.step(&filling, &inputs, &edits, aim);
-            let step = if self.is_awaited { step } else { step.in_background() };
+            let step = if aim == Aim::Follow { step } else { step.in_background() };
             let lacks_rows =
                 stage.plan.sources().iter().any(|it| matches!(it, Source::Stage(_)) && !inputs.contains_key(it));
             let built = match stage.runs {

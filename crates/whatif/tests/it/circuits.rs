@@ -327,6 +327,10 @@ fn a_circuit_that_is_too_large_is_tried_once_and_its_scenarios_are_scanned() -> 
     assert!(star.ask(&query, statements)?.contains("no room"));
     assert!(before > 0.0 && failures() == before);
     assert!(metric(&http, "whatif_unwired_scenarios_total{reason=\"too_large\"}") > 0.0);
+    star.client.execute("INSERT INTO a VALUES (5000, 3)")?;
+    star.client.execute("REFRESH CAPTURE c")?;
+    assert!(star.ask(&query, statements)?.contains("no room"));
+    assert_eq!(failures(), before, "it was tried again after a refresh");
     Ok(())
 }
 
@@ -334,7 +338,7 @@ fn a_circuit_that_is_too_large_is_tried_once_and_its_scenarios_are_scanned() -> 
 fn a_circuit_that_is_wanted_displaces_those_that_nobody_has_asked() -> Result<()> {
     let (mut star, http) = with_little_memory()?;
     let (query, statements) =
-        (with_many_groups(100), "UPDATE a SET k = 50 WHERE a = 7; UPDATE n SET w = 2 WHERE i = 1");
+        (with_many_groups(100), "UPDATE a SET k = 50 WHERE a = 7; UPDATE n SET w = 2 WHERE i = 400");
     let builds = |outcome| metric(&http, &format!("whatif_circuit_builds_total{{outcome=\"{outcome}\"}}"));
     for number in 0.. {
         let before = builds("built") + builds("too_large");

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 
+use crate::circuits::{analyzed, terms_read};
 use crate::factorised::Star;
 use crate::governing::eventually;
 
@@ -157,8 +158,11 @@ fn terms_that_cannot_fold_are_sorted_by_what_a_scattered_change_picks() -> Resul
     star.client.execute("SET level_cache = on")?;
     let query = "SELECT a % 7, sum(round(x * 1.7 / (id + 1), 1)) FROM f GROUP BY 1";
     star.capture(query, "UPDATE f SET x BY (a, h)")?;
-    eventually("the level is made", || {
-        star.ask(query, "UPDATE f SET x = x / 2 WHERE h = 3").unwrap().contains("A cached level")
+    let statement = "UPDATE f SET x = x / 2 WHERE h = 3";
+    eventually("they are found without a sieve, in a circuit's leaf or in a level", || {
+        star.ask(query, statement).unwrap();
+        let told = analyzed(&mut star, statement, "SELECT * FROM c").unwrap();
+        told.contains("In circuits") && !told.contains("sieves") && terms_read(&told).unwrap() < 4000
     });
     Ok(())
 }
