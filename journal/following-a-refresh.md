@@ -18,9 +18,25 @@ Three things keep that price down.
 - The run without a scenario is kept. A node that the scenario does not reach takes its change from there.
 - Terms that a merge has only moved are paired off by value, and are no change.
 - The circuit is built again, while it still serves, once its scenarios have paid for a build. That is the rule for renting skis, so the whole is within about twice the best choice.
-  Work is counted in rows and not timed, since a build at the lowest priority has no useful time. A circuit that is hundreds of builds old is also rebuilt at a refresh, which is what a daily refresh gets.
+  Work is counted in rows and not timed, since a build at the lowest priority has no useful time. At a refresh it is also rebuilt if 32 scenarios would pay for that, or if it is hundreds of builds old, as with a daily refresh. One that no scenario has asked never is.
 
 A masked term is found in its leaf by its values, through a filter of lists. So a leaf may be copied and sorted without keeping where its rows came from.
+
+## What it gains
+
+One core, five million calls, committed levels. Each refresh adds 150 calls and deletes five. The first request comes at once; four each, in ms. The three programs ran one after the other, once, on a busy machine.
+
+| | Usual | Built anew (59cdd347) | Followed in the background (1f2cfaf8) | … and the refresh waits for that (f9db2d42) |
+|---|--:|--:|--:|--:|
+| `itemised.refund_listed_calls` | 7.4 to 8.0 | 70 to 185 | 24 to 57 | 6.0 to 8.1 |
+| `dearest_days.one_very_long_call` | 2.9 to 3.5 | 123 to 162 | 46 to 98 | 8.1 to 33 |
+| `wholesale.change_carrier` | 4.1 | 4.3 to 11 | 6.1 to 10 | 6.1 to 10 |
+
+The processor time after each commit went from 125, 235 and 70 ms to 30, 155 and 35.
+
+**The aim, at most twice the usual, is met by the first, about by the third, and missed by the second.** Its circuit runs a touched customer whole, and new calls touch the heaviest: 600 terms behind cost 450,000 rows in every scenario.
+We had expected a backlog to cost in proportion to its terms. Such a circuit is now rebuilt at each refresh, while it serves. Advancing it would do better.
+The second column also shows that to follow in the background is not enough on one core, since the request competes with it, and does the same work.
 
 ## Purges
 

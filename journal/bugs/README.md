@@ -1,6 +1,7 @@
 # Every known bug
 
 Each has a page: how it showed, its cause, its fix and its test. 1173 are mended, and 47 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1167 are mended, and 50 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -1253,6 +1254,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1173 are mended
 | Bug | What the fix costs |
 |---|---|
 | [A scenario that waits for its level waits over 4 s for a silent node](awaited_level_waits_for_a_silent_node.md) |  |
+| [The first WHY NOT about one account cost seven reruns](first_why_not_costs_ten_reruns.md) | Up to four scans of two columns, in a first question that would otherwise have run the whole query. |
 | [A query with very many subqueries that can fail ran for a long time on a few rows](gated_plan_of_many_subqueries_is_slow.md) |  |
 | [A query with nested subqueries that could fail never ended](gates_of_nested_subqueries_multiply.md) | Such a subquery may fail though no row asks for it. |
 | [A percentile of a large group is found on one node](percentile_of_a_large_group_is_on_one_node.md) |  |
