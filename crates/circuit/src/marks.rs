@@ -14,7 +14,7 @@ use term_executor::factored::{Reached, RowSet, Table};
 
 use crate::altered::{Altered, Cause};
 use crate::node::{Node, Part};
-use crate::pass::{Pass, Picked, Way};
+use crate::pass::{Pass, Picked, Probe, Step, Way};
 use crate::scene::{Scene, View};
 use crate::values::ascending;
 
@@ -24,6 +24,8 @@ const SEARCHED_ROWS_MIN: usize = 512;
 const STRIP_COST: usize = 12;
 const GAP_COST: usize = 24;
 const NEAR_ROWS_MAX: u32 = 64;
+/// Where this share of a right side has changed, all rows are taken to have a changed partner.
+const UNSOUGHT_SHARE_MIN: f64 = 0.9;
 /// Rows are scattered if each strip that has any has fewer on average.
 const DENSE_STRIP_ROWS_MIN: usize = 12;
 
@@ -156,6 +158,7 @@ impl Pass {
         let is_unsearched = |cause: &Cause| match cause {
             Cause::Unknown | Cause::Holds(_, Expr::Literal(exact::Value::Bool(true), _)) => true,
             Cause::Source => scene.change(self.from).is_some_and(|it| it.rows.len() as f64 > rows_max),
+            Cause::Partner(at) if self.has_all_partners_changed(*at, scene) => true,
             _ => from.rows() < scene.thresholds().shrink(SEARCHED_ROWS_MIN),
         };
         if altered.causes.iter().any(is_unsearched) {
@@ -181,6 +184,15 @@ impl Pass {
             }
         }
         Ok(marks)
+    }
+
+    /// Whether nearly all rows of a join's right side have other values, in columns that the join does not test.
+    fn has_all_partners_changed(&self, at: usize, scene: &Scene) -> bool {
+        let Step { operator, probe: Some(Probe { right, .. }) } = &self.steps[at] else { return false };
+        scene.change(*right).is_some_and(|change| {
+            change.rows.len() as f64 > scene.nodes[*right].rows() as f64 * UNSOUGHT_SHARE_MIN
+                && change.altered.is_disjoint(&operator.reads())
+        })
     }
 
     pub fn where_holds(&self, at: usize, condition: &Expr, scene: &mut Scene) -> Result<Marks> {

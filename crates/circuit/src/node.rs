@@ -13,6 +13,7 @@ use crate::groups::Groups;
 use crate::leaf::Leaf;
 use crate::rows::Rows;
 use crate::rule::Rule;
+use crate::scene::number_vector;
 use crate::tables::columns_of;
 use crate::units::Units;
 use crate::window::Partitions;
@@ -128,7 +129,10 @@ impl Node {
 
     /// The same terms in the order of this leaf.
     pub fn sorted(&self, leaf: Leaf, fresh: &mut Fresh) -> Node {
-        let part = Part::new(0, leaf.rows(), RowSet::of_ranges(std::iter::once(0..leaf.rows())));
+        // A leaf's numbers are seldom read, so they are kept as steps of one bit.
+        let all = Vec::from_iter(0..leaf.rows() as u32);
+        let numbers = StoredColumn::of(all.chunks(1 << 14).map(number_vector), Type::Int8).expect("they are integers");
+        let part = Part { first: 0, live: RowSet::of_ranges(std::iter::once(0..leaf.rows())), numbers };
         let node = Node::of_parts(self.plan.clone(), vec![part], Kind::Terms, fresh);
         Node { leaf: Some(leaf), number: self.number, ..node }
     }

@@ -17,9 +17,8 @@ use crate::scene::{Scene, View, computed};
 use crate::tables::joined;
 use crate::values::{ascending, look_up};
 
-/// Marked rows are copied into one table if they are no more than one in so many of a table's, or of stored terms.
+/// Marked rows are copied into one table if they are no more than one in so many of a table's, or so many terms of several segments.
 const GATHERED_ONE_IN: usize = 4;
-const GATHERED_TERMS_ONE_IN: usize = 12;
 const GATHERED_TERMS_MAX: usize = 1 << 15;
 /// A right side with so many rows, and so many times those of the left, is first cut down to their partners.
 const SEARCHED_PARTNERS_MIN: usize = 1 << 10;
@@ -312,8 +311,7 @@ impl Pass {
         match from.table {
             Some(_) => marks.count() * GATHERED_ONE_IN <= from.rows(),
             // Each part that is run in place has the fixed cost of a frame.
-            None if marks.parts().count() > 1 && marks.count() <= scene.thresholds().shrink(GATHERED_TERMS_MAX) => true,
-            None => marks.count() * GATHERED_TERMS_ONE_IN <= from.rows() && marks.are_scattered(),
+            None => marks.parts().count() > 1 && marks.count() <= scene.thresholds().shrink(GATHERED_TERMS_MAX),
         }
     }
 

@@ -22,6 +22,8 @@ macro_rules! rules {
 rules! {
     TouchedGroups: "only the touched groups",
     Subtracted: "the difference",
+    Sliced: "kept slices",
+    Unfiltered: "filters not repeated",
     Reread: "groups in doubt read again",
     Units: "only the touched units",
     Linked: "kept partners",

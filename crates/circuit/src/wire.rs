@@ -312,9 +312,10 @@ impl Wirer<'_> {
         }
         let Some(unit) = input.within.as_ref().map(|within| within.key) else {
             let Stream { plan, passes, .. } = input;
-            let (table, groups, sorted) =
+            let (table, mut groups, sorted) =
                 self.at_baseline(|scene| Groups::build(plan.clone(), (keys, aggregates), passes, scene))?;
             sorted.into_iter().for_each(|(id, node)| self.nodes[id] = node);
+            self.at_baseline(|scene| groups.slice(scene))?;
             let plan = plan.aggregate(keys.to_vec(), aggregates.to_vec());
             return self.add_table(plan, table, Kind::Groups(Box::new(groups))).map(|id| self.stream_of(id));
         };

@@ -4,6 +4,7 @@ use algebra::{Plan, SortKey};
 use arrow::buffer::ScalarBuffer;
 use exact::{Column, Columns, Result, Type};
 
+pub use crate::aggregate::COMPILED_ROWS_MIN;
 use crate::context::Context;
 use crate::frame::{ByRow, Scan};
 pub use crate::frame::{Codes, Frame};

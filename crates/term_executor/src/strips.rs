@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use exact::{Mask, TILE_ROWS};
-use itertools::Itertools;
 
 pub const STRIP_ROWS: usize = u32::BITS as usize;
 
@@ -114,6 +113,11 @@ impl RowSet {
         ends.is_none_or(|(first, last)| last.span().end - first.span().start == self.count)
     }
 
+    /// How many ranges it would have if none went from one strip to the next.
+    pub fn ranges_max(&self) -> usize {
+        count(&Vec::from_iter(self.strips.iter().map(|own| Strip { mask: own.mask & !(own.mask << 1), ..*own })))
+    }
+
     /// Its rows, in ranges that are as long as they can be.
     pub fn ranges(&self) -> Vec<Range<usize>> {
         ranges(&self.strips)
@@ -132,13 +136,20 @@ impl RowSet {
         if other.count == 0 {
             return self.clone();
         }
-        let pairs = self.strips.iter().merge_join_by(other.strips.iter(), |a, b| a.start.cmp(&b.start));
-        let strips = pairs.map(|pair| {
-            let start = pair.clone().into_left().start;
-            let (own, other) = pair.map_any(|own| own.mask, |other| other.mask).or(0, 0);
-            Strip { start, mask: masks(own, other) }
-        });
-        Vec::from_iter(strips.filter(|strip| strip.mask != 0)).into()
+        // It has no branch but the loop's, since which of the two comes next can seldom be foreseen.
+        let (mut own, mut others) = (&self.strips[..], &other.strips[..]);
+        let (mut strips, mut len) = (vec![Strip { start: 0, mask: 0 }; own.len() + others.len()], 0);
+        while let (Some(a), Some(b)) = (own.first(), others.first()) {
+            let (has_own, has_other) = (a.start <= b.start, b.start <= a.start);
+            let mask = masks(a.mask * u32::from(has_own), b.mask * u32::from(has_other));
+            strips[len] = Strip { start: a.start.min(b.start), mask };
+            len += usize::from(mask != 0);
+            (own, others) = (&own[usize::from(has_own)..], &others[usize::from(has_other)..]);
+        }
+        strips.truncate(len);
+        strips.extend(own.iter().filter(|strip| masks(strip.mask, 0) != 0));
+        strips.extend(others.iter().filter(|strip| masks(0, strip.mask) != 0));
+        strips.into()
     }
 
     /// The strips that end after a row.

@@ -9,13 +9,16 @@ use term_executor::factored::Table;
 
 use super::passing::Passing;
 use super::{Counts, Feeder, Groups, Measure, Numbering};
-use crate::leaf::Leaf;
+use crate::leaf::{Leaf, Sorted};
 use crate::marks::Marks;
 use crate::node::{Kind, Node, NodeId};
 use crate::pass::{Pass, Picked, Way};
 use crate::scene::{Scene, View};
 use crate::tables::tidied;
 use crate::values::{index, look_up};
+
+/// About what it takes to know a term's group.
+const NUMBERING_BYTES: usize = 3;
 
 /// Nodes of terms, each of which is to take the place of one that has been sorted.
 type SortedNodes = Vec<(NodeId, Node)>;
@@ -90,7 +93,13 @@ impl Groups {
             let is_own = readers.filter(|input| *input == id).count() == 1;
             let dropped = verdicts[at].as_ref().map(|(_, own)| &own[..]);
             let sorted = if is_own { Leaf::sort(&passes[at], &self.keys, groups, dropped, scene)? } else { None };
-            let Some(sorted) = sorted else { continue };
+            // A circuit that lends its terms is better than one that does not fit.
+            let others = scene.nodes.iter().chain(nodes.iter().map(|(_, node)| node)).map(Node::size_bytes);
+            let taken = others.sum::<usize>() + self.table.size_bytes() + self.size_bytes() + passes[at].size_bytes();
+            let fits = |own: &Sorted| {
+                taken + own.leaf.size_bytes() + own.leaf.rows() * NUMBERING_BYTES <= scene.runner.limits.memory_bytes
+            };
+            let Some(sorted) = sorted.filter(fits) else { continue };
             for probe in passes[at].steps.iter_mut().filter_map(|step| step.probe.as_mut()) {
                 let right_rows = scene.nodes[probe.right].rows();
                 probe.link =
@@ -118,10 +127,16 @@ impl Groups {
             let numbering = groups.map(|groups| {
                 let groups = lanes::take(&renumbered, &groups, count);
                 groups.iter().for_each(|group| self.sizes[*group as usize] += 1);
+                let size_max = lanes::extremes(&self.sizes).1 as usize;
                 let (name, numbers) = (scene.fresh.column(Type::Int8), (&groups[..], self.sizes.len()));
-                Numbering::new(name, numbers, from, has_extremes, thresholds)
+                Numbering::new(name, numbers, from, has_extremes, thresholds).of_at_most(size_max)
             });
-            self.passes.push(Feeder { pass, numbering, passing: verdicts.map(|own| Passing::new(own, from)) });
+            self.passes.push(Feeder {
+                pass,
+                numbering,
+                passing: verdicts.map(|own| Passing::new(own, from)),
+                slices: None,
+            });
         }
         Ok(nodes)
     }

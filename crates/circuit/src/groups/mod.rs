@@ -13,6 +13,7 @@ mod build;
 mod numbering;
 mod partials;
 mod passing;
+mod slices;
 
 use std::cell::OnceCell;
 
@@ -21,11 +22,12 @@ use arrow::buffer::BooleanBuffer;
 use exact::{Aggregate, Column, Columns, Error, Fold, Result, Value, Vector, lanes};
 use keys::index::Index;
 use keys::integers::Integers;
-use term_executor::factored::Table;
+use term_executor::factored::{COMPILED_ROWS_MIN, Table};
 
 pub use self::numbering::Numbering;
 use self::partials::Partials;
 pub use self::passing::Passing;
+use self::slices::{Sliced, Slices};
 use crate::altered::{Altered, Cause};
 use crate::change::Change;
 use crate::marks::Marks;
@@ -40,8 +42,12 @@ use crate::values::{ascending, index_bytes, overwritten};
 const SIEVED_ROW_COST: f64 = 0.2;
 const MADE_GROUP_COST: f64 = 2.0;
 const PATCHED_GROUP_COST: f64 = 6.0;
+/// Likewise to compile a kernel, which is done for so many rows.
+const COMPILING_COST: usize = 1 << 15;
 /// Rows that are marked for their groups' sake are mostly scattered.
 const TOUCHED_ROW_COST: f64 = 1.6;
+/// Where slices may tell what they were, so many rows are marked before all are.
+const SLICED_SHARE_MAX: f64 = 0.8;
 /// A patch that may lose an extreme is taken to cost so much more.
 const EXTREME_COST: f64 = 2.0;
 /// Whether the touched groups are too large is first tried on one marked row in so many.
@@ -71,6 +77,7 @@ struct Feeder {
     /// A row that has no group at the baseline has the number after the last.
     numbering: Option<Numbering>,
     passing: Option<Passing>,
+    slices: Option<Slices>,
 }
 
 /// The places of the measures that let rows be taken out of an aggregate.
@@ -91,6 +98,8 @@ struct Run<'a> {
     has_same_filters: bool,
     altered: Altered,
     marks: Marks,
+    /// What those were, as far as that need not be computed.
+    sliced: Option<(&'a Slices, Sliced)>,
     /// The right side of an inner join, if only its changed rows can make a difference.
     only: Option<NodeId>,
 }
@@ -110,8 +119,9 @@ impl Groups {
         let (count, sum) = (self.table.rows as f64, |of: &dyn Fn(&Run) -> f64| runs.iter().map(of).sum::<f64>());
         let all_cost = sum(&|run| scene.nodes[run.pass.from].rows() as f64) + count * MADE_GROUP_COST;
         let has_extremes = wanted.iter().any(|place| matches!(self.measures[*place].1.fold, Fold::Min | Fold::Max));
-        let patch_cost = 2.0 * sum(&|run| run.marks.cost() * run.share(scene))
-            + count.min(sum(&|run| run.marks.count() as f64)) * PATCHED_GROUP_COST;
+        let patch_cost =
+            sum(&|run| (run.marks.cost() + run.unsliced().cost()) * run.share(scene) + run.second_cost(scene))
+                + count.min(sum(&|run| run.marks.count() as f64)) * PATCHED_GROUP_COST;
         let patch_cost = patch_cost * if has_extremes { EXTREME_COST } else { 1.0 };
         let touched = self.touched(&runs, patch_cost.min(all_cost) / TOUCHED_ROW_COST, scene);
         let Outcome { groups, results, have_rows, new_keys } = if let Some((groups, are_marked)) = touched {
@@ -166,7 +176,7 @@ impl Groups {
         let read = arguments.iter().fold(keys.clone(), |all, own| &all | own);
         let mut differ = Vec::from_iter(aggregates.iter().map(|(_, own)| scene.has_new_parameter(&own.argument)));
         let (has_new_parameter, mut runs, mut moves) = (differ.contains(&true), vec![], false);
-        for Feeder { pass, numbering, passing } in &self.passes {
+        for Feeder { pass, numbering, passing, slices } in &self.passes {
             let mut altered = Altered::of(pass, &read, scene)?;
             altered.causes.extend(has_new_parameter.then_some(Cause::Unknown));
             let has_other_rows = scene.change(pass.from).is_some_and(|it| !it.gone.is_empty() || it.tail.rows > 0);
@@ -182,8 +192,13 @@ impl Groups {
             let marks = Marks::none(&scene.nodes[pass.from]);
             let (numbering, passing) = (numbering.as_ref(), passing.as_ref());
             let has_same_filters = passing.is_some_and(|passing| passing.holds(pass, &altered, scene));
-            let mut run = Run { pass, numbering, has_same_keys, passing, has_same_filters, altered, marks, only };
-            run.marks = pass.marks(&run.altered, 1.0 / TOUCHED_ROW_COST / run.share(scene), scene)?;
+            let mut run =
+                Run { pass, numbering, has_same_keys, passing, has_same_filters, altered, marks, sliced: None, only };
+            let share_max = if slices.is_some() { SLICED_SHARE_MAX } else { 1.0 / TOUCHED_ROW_COST };
+            run.marks = pass.marks(&run.altered, share_max / run.share(scene), scene)?;
+            if only.is_none() && run.marks.count() < scene.nodes[pass.from].rows() {
+                run.sliced = slices.as_ref().and_then(|slices| Some((slices, slices.of(&run.marks)?)));
+            }
             runs.push(run);
         }
         Ok((runs, (0..differ.len()).filter(|place| moves || differ[*place]).collect(), moves))
@@ -295,9 +310,9 @@ impl Groups {
     }
 
     pub fn size_bytes(&self) -> usize {
-        let passes = self.passes.iter().map(|Feeder { pass, numbering, passing }| {
+        let passes = self.passes.iter().map(|Feeder { pass, numbering, passing, slices }| {
             let known = numbering.iter().map(Numbering::size_bytes).chain(passing.iter().map(Passing::size_bytes));
-            pass.size_bytes() + known.sum::<usize>()
+            pass.size_bytes() + slices.as_ref().map_or(0, Slices::size_bytes) + known.sum::<usize>()
         });
         let counts = (self.measures.len() - self.counts.len()) * self.table.rows * size_of::<i64>();
         passes.sum::<usize>() + counts + size_of_val(&self.sizes[..]) + index_bytes(self.table.rows, self.keys.len())
@@ -305,6 +320,19 @@ impl Groups {
 }
 
 impl Run<'_> {
+    /// The fixed cost of its run as they were.
+    fn second_cost(&self, scene: &Scene) -> f64 {
+        let is_compiled = self.unsliced().count() >= scene.thresholds().shrink(COMPILED_ROWS_MIN);
+        // The rows of a fan-out are dearer, so fewer make up for it.
+        let is_counted = is_compiled && !self.pass.steps.iter().any(|step| step.fans_out());
+        if is_counted { scene.thresholds().shrink(COMPILING_COST) as f64 } else { 0.0 }
+    }
+
+    /// The marked rows that have to be run as they were.
+    fn unsliced(&self) -> &Marks {
+        self.sliced.as_ref().map_or(&self.marks, |(_, sliced)| &sliced.rest)
+    }
+
     /// Of the work that its marked rows would be with the whole right side.
     fn share(&self, scene: &Scene) -> f64 {
         let share = |right| Some(scene.change(right)?.count() as f64 / scene.nodes[right].rows().max(1) as f64);

@@ -2,7 +2,7 @@
 
 use algebra::Thresholds;
 use exact::{Column, Type, lanes};
-use term_executor::factored::{Codes, Dimension, Frame, StoredColumn, Table};
+use term_executor::factored::{Codes, Dimension, Frame, Runs, StoredColumn, Table};
 
 use crate::marks::Marks;
 use crate::node::{Node, Part};
@@ -15,6 +15,8 @@ pub struct Numbering {
     parts: Vec<Codes>,
     /// All numbers are below this.
     count: usize,
+    /// No more rows have one number.
+    size_max: usize,
     /// Each number in turn, if some part has them in runs.
     all: Option<Table>,
 }
@@ -32,11 +34,39 @@ impl Numbering {
             |part: &Part| Codes::to_keep(&numbers[part.first as usize..][..part.rows()], are_sought, thresholds);
         let parts = Vec::from_iter(from.parts.iter().map(codes));
         let has_runs = parts.iter().any(|codes| codes.runs().is_some());
-        Numbering { name, parts, count, all: has_runs.then(|| table_of(name, &Vec::from_iter(0..count as u32))) }
+        Numbering {
+            name,
+            parts,
+            count,
+            size_max: numbers.len(),
+            all: has_runs.then(|| table_of(name, &Vec::from_iter(0..count as u32))),
+        }
+    }
+
+    /// If no number has more rows than these, a kernel's sums need fewer bits.
+    pub fn of_at_most(self, size_max: usize) -> Numbering {
+        Numbering { size_max, ..self }
+    }
+
+    /// For a source of one part, whose runs are numbered.
+    pub fn of_runs(name: Column, runs: Runs) -> Numbering {
+        Numbering {
+            name,
+            count: runs.count(),
+            size_max: runs.rows(),
+            all: Some(table_of(name, &runs.codes)),
+            parts: vec![runs.into()],
+        }
+    }
+
+    /// The numbers of a source of one part, if they are held as runs.
+    pub fn runs(&self) -> Option<&Runs> {
+        if let [codes] = &self.parts[..] { codes.runs() } else { None }
     }
 
     /// Gives a part of the source its column.
     pub fn add_to(&self, frame: &mut Frame, part: usize) {
+        frame.seldom_alike = Some((self.name, self.size_max));
         match (&self.parts[part], &self.all) {
             (Codes::Stored(packed), _) => frame.add_stored(self.name, &StoredColumn::new(Type::Int8, packed.clone())),
             (codes, all) => _ = frame.add_dimension(codes.clone(), all.clone().expect("they are runs")),

@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 
 use algebra::{Plan, with_parameters};
 use arrow::buffer::BooleanBuffer;
-use exact::{Accumulator, Aggregate, Columns, Expr, Result, Vector, lanes};
+use exact::{Accumulator, Aggregate, Column, Columns, Expr, Result, Vector, lanes};
 use itertools::Itertools;
 use keys::numbering::Keys;
 use keys::ranks::ABSENT;
@@ -13,6 +13,7 @@ use term_executor::factored::Table;
 
 use super::{Groups, Measure, Run};
 use crate::pass::{Pass, Picked, Way};
+use crate::rule::Rule;
 use crate::scene::{Scene, View};
 use crate::tables::joined;
 use crate::values::{ascending, bits_of, look_up, places_among};
@@ -31,12 +32,19 @@ impl Groups {
         scene: &mut Scene,
     ) -> Result<(Partials, Table)> {
         let (mut numbered, mut by_value) = (Partials::default(), vec![]);
+        let by_keys = (&self.keys[..], measures);
         for run @ Run { pass, .. } in runs {
             let (mut marks, mut links) = match view {
-                View::Before => (run.marks.clone(), pass.links()),
+                View::Before => (run.unsliced().clone(), pass.links()),
                 View::After => (run.marks.without(&pass.gone(scene)), run.altered.links.clone()),
             };
+            if let Some((slices, sliced)) = run.sliced.as_ref().filter(|_| view == View::Before) {
+                scene.note(Rule::Sliced);
+                let columns = measures.iter().map(|place| self.measures[*place].0).collect();
+                numbered.0.extend(Some(slices.partials(sliced, &columns)).filter(|(table, _)| table.rows > 0));
+            }
             if let Some(passing) = run.passing.filter(|_| view == View::Before || run.has_same_filters) {
+                scene.note(Rule::Unfiltered);
                 passing.apply(&mut marks, &mut links, &scene.nodes[pass.from]);
             }
             let way = Way {
@@ -47,7 +55,9 @@ impl Groups {
             let given = |scene: &Scene| run.only.map_or_else(Inputs::new, |right| scene.changed_only(right, &[view]));
             if marks.count() > 0 {
                 scene.recomputed += if view == View::After { marks.count() } else { 0 };
-                let mut tables = self.add_up(pass, Picked::Marked(&marks), way, measures, given(scene), scene)?;
+                let keys = way.numbering.map_or(&self.keys[..], |numbering| std::slice::from_ref(&numbering.name));
+                let mut tables =
+                    self.add_up(pass, Picked::Marked(&marks), way, (keys, measures), given(scene), scene)?;
                 if let Some(numbering) = way.numbering {
                     let mut has_strays = false;
                     for table in tables.drain(..) {
@@ -64,14 +74,14 @@ impl Groups {
                         // Rows that came to no group at the baseline now do.
                         let strays = numbering.rows_with(&[self.table.rows as u32]).and(&marks);
                         let way = Way { numbering: None, ..way };
-                        tables = self.add_up(pass, Picked::Marked(&strays), way, measures, given(scene), scene)?;
+                        tables = self.add_up(pass, Picked::Marked(&strays), way, by_keys, given(scene), scene)?;
                     }
                 }
                 by_value.extend(tables);
             }
             if view == View::After && pass.has_tail(scene) {
                 scene.recomputed += scene.change(pass.from).map_or(0, |change| change.tail.rows);
-                by_value.extend(self.add_up(pass, Picked::Tail, Way::BY_VALUE, measures, Inputs::new(), scene)?);
+                by_value.extend(self.add_up(pass, Picked::Tail, Way::BY_VALUE, by_keys, Inputs::new(), scene)?);
             }
         }
         let (found, new_keys) = self.look_up(by_value);
@@ -79,12 +89,12 @@ impl Groups {
         Ok((numbered, new_keys))
     }
 
-    fn add_up(
+    pub(super) fn add_up(
         &self,
         pass: &Pass,
         picked: Picked,
         way: Way,
-        measures: &[usize],
+        (keys, measures): (&[Column], &[usize]),
         given: Inputs,
         scene: &mut Scene,
     ) -> Result<Vec<Table>> {
@@ -94,10 +104,9 @@ impl Groups {
             Ok((*column, Aggregate { argument, ..own.clone() }))
         };
         let aggregates = measures.iter().map(filled).collect::<Result<_>>()?;
-        let keys = way.numbering.map_or_else(|| self.keys.clone(), |numbering| vec![numbering.name]);
         let input = Box::new(pass.plan(way, scene)?);
         let mut tables = pass.run(
-            Plan::Aggregate { input, additive: !keys.is_empty(), keys, aggregates },
+            Plan::Aggregate { input, additive: !keys.is_empty(), keys: keys.to_vec(), aggregates },
             picked,
             way,
             given,

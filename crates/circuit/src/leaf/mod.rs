@@ -30,8 +30,8 @@ use crate::tables::{columns_of, tidied};
 
 /// Fewer terms are run whole in about the time that it takes to find some.
 const SORTED_ROWS_MIN: usize = 1 << 11;
-/// While it is sorted, a term takes so many bytes.
-const SORTING_BYTES: usize = 32;
+/// While it is sorted, a term takes so many more bytes.
+const SORTING_BYTES: usize = 20;
 /// Within a cell, neighbouring groups are not told apart if that would leave fewer terms to each key.
 const KEY_ROWS_MIN: usize = 8;
 /// So many values stay in the cache while they go to their places.
@@ -166,6 +166,10 @@ impl Leaf {
         Ok(())
     }
 
+    pub fn cells(&self) -> &Runs {
+        &self.cells.0
+    }
+
     pub fn rows(&self) -> usize {
         self.rows
     }
@@ -214,13 +218,17 @@ fn stretches(numbers: &[u32]) -> usize {
     1 + lanes::test_pairs(&numbers[1..], &numbers[..numbers.len() - 1], |a, b| a != b).count_set_bits()
 }
 
-/// The terms' columns that each `Vary` and the keys of each join read, and single ones that may bear on what a scenario marks.
+/// The terms' columns that each `Vary` reads, each join, and each join's keys, and single ones that may bear on what a scenario marks.
 fn leading_to_edits(pass: &Pass, varies: &[(Vary, Columns)], from: &Node) -> (Vec<Columns>, Columns) {
     let mut whole = Vec::from_iter(varies.iter().map(|(_, read)| read.clone()));
     let mut partly = Columns::new();
     for step in &pass.steps {
         let tests = step.operator.exprs().into_iter().filter(|expr| step.probe.is_some() || expr.has_parameter());
-        partly.extend(pass.source_of(tests.flat_map(Expr::columns).collect(), from));
+        let tested = pass.source_of(tests.flat_map(Expr::columns).collect(), from);
+        if step.probe.as_ref().is_some_and(|probe| !probe.rest.is_empty()) {
+            whole.push(tested.clone());
+        }
+        partly.extend(tested);
         let keys = step.probe.iter().flat_map(|probe| &probe.keys).flat_map(|key| key.left.columns());
         whole.push(pass.source_of(keys.collect(), from));
     }

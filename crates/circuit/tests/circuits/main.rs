@@ -2,6 +2,7 @@
 
 mod follow;
 mod idioms;
+mod leaves;
 mod plans;
 mod work;
 
@@ -39,12 +40,17 @@ fn scanned(open: &Plan, edits: &Edits, leaves: &Inputs) -> Result<Batch> {
 /// Gives the names of the rules that its scenarios have used.
 fn check(seed: u64) -> Vec<String> {
     let mut drawer = Drawer::new(StdRng::seed_from_u64(seed));
-    let (mut leaves, open) = (drawer.leaves(), algebra::prune(drawer.plan()));
+    let (leaves, open) = (drawer.leaves(), algebra::prune(drawer.plan()));
     let limits = limits(Thresholds::shrunk_by(*[1, 30, 1000, 1 << 20].choose(&mut drawer.rng).unwrap()));
+    compare(seed, drawer, (&open, leaves), limits)
+}
+
+/// Under some scenarios that it draws.
+fn compare(seed: u64, mut drawer: Drawer, (open, mut leaves): (&Plan, Inputs), limits: Limits) -> Vec<String> {
     let baseline = Edits { parameters: PARAMETERS.to_vec(), ..Edits::default() };
-    let circuit = match Circuit::build(&open, &PARAMETERS, &leaves, limits) {
+    let circuit = match Circuit::build(open, &PARAMETERS, &leaves, limits) {
         Err(error) => {
-            assert!(scanned(&open, &baseline, &leaves).is_err(), "seed {seed}: {error:?}\n{open}");
+            assert!(scanned(open, &baseline, &leaves).is_err(), "seed {seed}: {error:?}\n{open}");
             return vec![];
         }
         Ok(circuit) => circuit,
@@ -54,7 +60,7 @@ fn check(seed: u64) -> Vec<String> {
         let edits = drawer.edits();
         drawer.change_rows_in_memory(&mut leaves);
         let context = || format!("seed {seed}, {:?}\n{open}\n{}", limits.thresholds, edits.fill(open.clone()).unwrap());
-        match (circuit.answer(&edits, &leaves, limits), scanned(&open, &edits, &leaves)) {
+        match (circuit.answer(&edits, &leaves, limits), scanned(open, &edits, &leaves)) {
             (Ok((ours, report)), Ok(theirs)) => {
                 assert!(sorted(&ours) == sorted(&theirs), "{}\n{report}", context());
                 rules.extend(report.work.into_iter().flat_map(|work| work.rules));

@@ -19,6 +19,7 @@ pub struct Drawer {
     pub fresh: Fresh,
     /// How many more joins may multiply the rows.
     pub fan_outs: usize,
+    rows_max: [usize; 4],
 }
 
 pub fn call<const N: usize>(function: Function, args: [Expr; N]) -> Expr {
@@ -60,7 +61,12 @@ pub fn positions() -> Vec<Column> {
 
 impl Drawer {
     pub fn new(rng: StdRng) -> Drawer {
-        Drawer { rng, fresh: Fresh::default(), fan_outs: 2 }
+        Drawer { rng, fresh: Fresh::default(), fan_outs: 2, rows_max: ROWS_MAX }
+    }
+
+    /// With several blocks of terms, and few joins that multiply them.
+    pub fn of_many_terms(rng: StdRng) -> Drawer {
+        Drawer { fan_outs: 1, rows_max: [9000, ROWS_MAX[1], ROWS_MAX[2], ROWS_MAX[3]], ..Drawer::new(rng) }
     }
 
     pub fn chance(&mut self, share: f64) -> bool {
@@ -68,7 +74,8 @@ impl Drawer {
     }
 
     fn rows(&mut self, count: usize, first: usize) -> Vec<Vec<Value>> {
-        let spans = TYPES.map(|_| *[2, 5, 12, 45].choose(&mut self.rng).unwrap());
+        let spans = if count > ROWS_MAX[0] { &[2, 5, 12, 45, 400][..] } else { &[2, 5, 12, 45] };
+        let spans = TYPES.map(|_| *spans.choose(&mut self.rng).unwrap());
         let (nullable, follows) = (TYPES.map(|_| self.chance(0.25)), TYPES.map(|_| self.chance(0.3)));
         let mut row = |id: usize| {
             let second = self.rng.random_range(0..spans[1]);
@@ -86,8 +93,8 @@ impl Drawer {
 
     pub fn leaves(&mut self) -> Inputs {
         let mut leaves = Inputs::new();
-        for (id, most) in (0..).zip(&ROWS_MAX[..3]) {
-            let count = self.rng.random_range(0..=*most);
+        for (id, most) in (0..3).zip(self.rows_max) {
+            let count = self.rng.random_range(0..=most);
             let (rows, runs) = (self.rows(count, 0), if self.chance(0.6) { vec![1] } else { vec![] });
             let layout = Layout { dimensions: vec![vec![1, 2, 3], vec![4, 5]], runs };
             let chunks = rows.chunks(count.div_ceil(self.rng.random_range(1..4)).max(1));
@@ -183,6 +190,24 @@ impl Drawer {
     pub fn plan(&mut self) -> Plan {
         let operators = self.rng.random_range(1..7);
         self.over(0, operators)
+    }
+
+    /// One pass from the terms into groups, and perhaps an operator above those.
+    pub fn pass_into_groups(&mut self) -> Plan {
+        let mut plan = self.table(0);
+        for _ in 0..self.rng.random_range(0..4) {
+            let columns = plan.columns();
+            plan = match self.rng.random_range(0..5) {
+                0..2 => plan.filter(vec![self.condition(&columns, true)]),
+                2 => {
+                    let value = self.number(&columns, true);
+                    plan.extend(self.fresh.column(value.ty()), value)
+                }
+                _ => self.join(plan),
+            };
+        }
+        let groups = self.aggregate(plan);
+        if self.chance(0.3) { self.operator(groups) } else { groups }
     }
 
     pub fn over(&mut self, table: usize, operators: usize) -> Plan {

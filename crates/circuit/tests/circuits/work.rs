@@ -12,7 +12,7 @@ const CALLS: i64 = 60_000;
 const CUSTOMERS: i64 = 3_000;
 
 /// Rows whose second column has so many values, in runs.
-fn table(id: u32, rows: i64, keys: i64, leaves: &mut Inputs, fresh: &mut Fresh) -> Plan {
+pub fn table(id: u32, rows: i64, keys: i64, leaves: &mut Inputs, fresh: &mut Fresh) -> Plan {
     let row = |id: i64| {
         let rest = TYPES[2..].iter().map(|ty| value(*ty, 1 + id % 7));
         Vec::from_iter([Value::Int(id), Value::Int(id * keys / rows)].into_iter().chain(rest))

@@ -17,6 +17,7 @@ use crate::frame::{Frame, KeyRanges, Scan};
 use crate::separate::Partitioned;
 use crate::table::{Columns, Table};
 use groups::Groups;
+pub use pass::COMPILED_ROWS_MIN;
 use pass::add_up;
 pub use unrolled::{Candidate, UNROLLED_MAX, Unrolling, all_in_turn, any};
 

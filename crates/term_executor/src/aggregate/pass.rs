@@ -3,7 +3,7 @@
 //! A kernel does all that floats can. The rows that it finds doubtful, and all rows of an aggregate that it cannot
 //! compute, go through the frame's steps a chunk at a time, in exact arithmetic. Only those can raise an error.
 
-use exact::{Accumulator, Aggregate, Result, Ties, Totals, Vector, lanes};
+use exact::{Accumulator, Aggregate, Column, Result, Ties, Totals, Vector, lanes};
 use itertools::Itertools;
 use keys::slots::Slots;
 
@@ -15,7 +15,7 @@ use crate::strips::{self, RowSet};
 use crate::tiles::Tile;
 
 /// With fewer rows, compiling costs more than it saves.
-const COMPILED_ROWS_MIN: usize = 256;
+pub const COMPILED_ROWS_MIN: usize = 256;
 /// A kernel starts again, and settles ties itself, once over so many rows, and one in that many, are doubtful.
 const DOUBTS_MIN: usize = 128;
 const ROWS_A_DOUBT: usize = 100;
@@ -102,8 +102,11 @@ fn add_by_kernel(
         return Ok(None);
     }
     let (digits, live, engine) = (groups.digits(), frame.live_rows(), context.engine(frame.live_rows()));
-    let compile =
-        |aggregates, ties| frame.compile(&digits, ties, |kernel| kernel.into_totals(&digits, aggregates, live, engine));
+    let is_key = |(column, _): &(Column, usize)| digits.iter().any(|digit| digit.value == (*column).into());
+    let alike = frame.seldom_alike.filter(is_key).map_or(live, |(_, rows)| rows.min(live));
+    let compile = |aggregates, ties| {
+        frame.compile(&digits, ties, |kernel| kernel.into_totals(&digits, aggregates, alike, engine))
+    };
     if let Some(mut census) = groups.slots.census() {
         let Some((mut slots, mut sources)) = compile(&[], Ties::Doubtful) else { return Ok(None) };
         context.claim(live, 2)?;

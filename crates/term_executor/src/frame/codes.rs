@@ -54,7 +54,7 @@ impl From<Runs> for Codes {
 impl Codes {
     /// In the form that is best for many scans. If rows may be sought by them, that will cost in proportion to those that are found.
     pub fn to_keep(codes: &[u32], are_sought: bool, thresholds: Thresholds) -> Codes {
-        if let Some(runs) = Runs::of_codes_if_long(codes, KEPT_RUN_ROWS_MIN) {
+        if let Some(runs) = Runs::of_codes_if_long(codes, thresholds.shrink(KEPT_RUN_ROWS_MIN).max(2)) {
             return runs.into();
         }
         let packed = pack_codes(codes);

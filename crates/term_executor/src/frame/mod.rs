@@ -57,6 +57,8 @@ pub struct Frame {
     pub is_stored: bool,
     /// What it keeps of a segment that was read from disk for it alone.
     pub loaded_bytes: usize,
+    /// A column, and the most rows that have one value in it.
+    pub seldom_alike: Option<(Column, usize)>,
     plain: Vec<(Column, Plain)>,
     pub dimensions: Vec<(Codes, Table)>,
     steps: Vec<FrameOperator>,
@@ -138,6 +140,7 @@ impl Frame {
             copies: 1,
             is_stored: false,
             loaded_bytes: 0,
+            seldom_alike: None,
             plain: vec![],
             dimensions: vec![],
             steps: vec![],
