@@ -11,19 +11,14 @@ use crate::work::table;
 use crate::{compare, limits, scanned};
 
 /// They reach slices by keys, a dimension that is nearly constant in each cell, and masked terms that are sorted.
-const RARE_SEEDS: [u64; 3] = [679, 1205, 2641];
+pub const RARE_SEEDS: [u64; 3] = [679, 1205, 2641];
 
-/// `LEAF_SEEDS=10..20` runs those.
-#[test]
-fn a_leaf_gives_the_rows_of_its_terms() {
-    let seeds = std::env::var("LEAF_SEEDS").unwrap_or("0..600".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(RARE_SEEDS) {
-        let mut drawer = Drawer::of_many_terms(StdRng::seed_from_u64(seed));
-        let (leaves, open) = (drawer.leaves(), algebra::prune(drawer.pass_into_groups()));
-        let limits = limits(Thresholds::shrunk_by(*[1, 4, 30, 100, 1000].choose(&mut drawer.rng).unwrap()));
-        compare(seed, drawer, (&open, leaves), limits);
-    }
+/// Gives the names of the rules that its scenarios have used.
+pub fn check(seed: u64) -> Vec<String> {
+    let mut drawer = Drawer::of_many_terms(StdRng::seed_from_u64(seed));
+    let (leaves, open) = (drawer.leaves(), algebra::prune(drawer.pass_into_groups()));
+    let limits = limits(Thresholds::shrunk_by(*[1, 4, 30, 100, 1000].choose(&mut drawer.rng).unwrap()));
+    compare(seed, drawer, (&open, leaves), limits)
 }
 
 #[test]

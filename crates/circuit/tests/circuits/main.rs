@@ -92,7 +92,8 @@ fn chosen(count: u64) -> impl Iterator<Item = u64> {
 fn chosen_seeds_reach_every_rule() {
     const USES_MIN: usize = 10;
     let mut uses = BTreeMap::from_iter(Rule::ALL.iter().map(|rule| (rule.name(), 0)));
-    chosen(1000).flat_map(check).for_each(|rule| *uses.get_mut(&*rule).unwrap() += 1);
+    let of_leaves = chosen(600).chain(leaves::RARE_SEEDS).flat_map(leaves::check);
+    chosen(1000).flat_map(check).chain(of_leaves).for_each(|rule| *uses.get_mut(&*rule).unwrap() += 1);
     println!("{uses:#?}");
     assert!(std::env::var("SEEDS").is_ok() || uses.values().all(|uses| *uses >= USES_MIN));
 }
