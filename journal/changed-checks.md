@@ -266,3 +266,10 @@ No second reader has seen these yet.
 | P77 and E47 of the list | They follow [the manual](../docs/limits.md#overload). Quotes are no longer shed. One with eight or fewer ahead can be, while others are. |
 | `tests/circuits/plans.rs` | Two operators in five are now idioms, and one statement in five picks one row. So the earlier seeds give other cases, also in `follow.rs`. |
 | `chosen_seeds` | It is `chosen_seeds_reach_every_rule`, runs 1,000 seeds for 300, and demands ten uses of each rule. |
+## Sorted leaves
+
+No second reader has seen this yet.
+
+| Check | Change |
+|---|---|
+| `chosen_seeds_reach_every_rule` | The ten uses of each rule may now also come from 603 further plans over many terms, whose answers are checked too. Once a second run had a price, the first 1,000 plans read a group in doubt again only 3 times. Together they do so 27 times. |

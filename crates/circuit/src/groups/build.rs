@@ -3,6 +3,7 @@
 use algebra::Plan;
 use algebra::build::only_if;
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value, lanes};
+use keys::integers::Integers;
 use keys::ranks::ABSENT;
 use term_executor::Inputs;
 use term_executor::factored::Table;
@@ -54,7 +55,9 @@ impl Groups {
         let table = scene.baseline_of(&input.aggregate(keys.clone(), measures.clone()))?;
         let columns = keys.iter().chain(aggregates.iter().map(|(column, _)| column)).copied().collect();
         let index = index(&table, &keys);
-        let mut groups = Groups { keys, measures, counts, table, index, passes: vec![], sizes: vec![] };
+        let sizes = Integers::of(&table.vector(measures[measures.len() - 1].0)).expect("they are counts");
+        let rows = sizes.values.iter().sum::<i64>() as usize;
+        let mut groups = Groups { keys, measures, counts, table, index, passes: vec![], sizes: vec![], rows };
         let sorted = groups.number(passes, scene)?;
         groups.table = tidied(groups.table);
         Ok((groups.table.project(&columns), groups, sorted))

@@ -6,7 +6,7 @@
 //! | Where | It runs |
 //! |---|---|
 //! | the touched groups have few other rows | all rows of those, as they are |
-//! | few rows are marked | those as they were and as they are, and the difference patches the `totals` |
+//! | few rows are marked | those as they are, and as they were unless `slices` tell that. The difference patches the `totals`. |
 //! | many are | all rows, as they are |
 
 mod build;
@@ -69,6 +69,8 @@ pub struct Groups {
     passes: Vec<Feeder>,
     /// By group, how many rows of the sources have its number.
     sizes: Vec<u32>,
+    /// How many rows all groups together are made of.
+    rows: usize,
 }
 
 /// A pass, and what is known of its source's rows.
@@ -102,6 +104,8 @@ struct Run<'a> {
     sliced: Option<(&'a Slices, Sliced)>,
     /// The right side of an inner join, if only its changed rows can make a difference.
     only: Option<NodeId>,
+    /// How many rows one of the source gives on average, or more.
+    fan_out: f64,
 }
 
 /// The groups that may have changed, new ones last, with some of their aggregates and whether they have any row.
@@ -192,8 +196,19 @@ impl Groups {
             let marks = Marks::none(&scene.nodes[pass.from]);
             let (numbering, passing) = (numbering.as_ref(), passing.as_ref());
             let has_same_filters = passing.is_some_and(|passing| passing.holds(pass, &altered, scene));
-            let mut run =
-                Run { pass, numbering, has_same_keys, passing, has_same_filters, altered, marks, sliced: None, only };
+            let (sliced, fan_out) = (None, self.rows as f64 / scene.nodes[pass.from].rows().max(1) as f64);
+            let mut run = Run {
+                pass,
+                numbering,
+                has_same_keys,
+                passing,
+                has_same_filters,
+                altered,
+                marks,
+                sliced,
+                only,
+                fan_out,
+            };
             let share_max = if slices.is_some() { SLICED_SHARE_MAX } else { 1.0 / TOUCHED_ROW_COST };
             run.marks = pass.marks(&run.altered, share_max / run.share(scene), scene)?;
             if only.is_none() && run.marks.count() < scene.nodes[pass.from].rows() {
@@ -333,10 +348,10 @@ impl Run<'_> {
         self.sliced.as_ref().map_or(&self.marks, |(_, sliced)| &sliced.rest)
     }
 
-    /// Of the work that its marked rows would be with the whole right side.
+    /// Of the work that its marked rows would be with the whole right side. Each has at least one changed partner.
     fn share(&self, scene: &Scene) -> f64 {
         let share = |right| Some(scene.change(right)?.count() as f64 / scene.nodes[right].rows().max(1) as f64);
-        self.only.and_then(share).map_or(1.0, |share| share.min(1.0))
+        self.only.and_then(share).map_or(1.0, |share| share.max(self.fan_out.recip()).min(1.0))
     }
 
     /// Whether each of the baseline's rows still adds to no group but that of its number.
