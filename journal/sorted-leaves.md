@@ -86,6 +86,8 @@ A customer's terms now lie in several cells, which is probably what the last two
 - **Fetching each value from its old place** cost 10 ns a column, since it reads a line of the cache for four bytes. The first leaf took 200 ns a term. Values now go through buckets (`leaf/moves.rs`), and it takes 50 to 110.
 - **Copying scattered terms out of a leaf,** so that both runs read the copy. It lost their dimensions, and was no quicker: 2.1 ms against 1.7 over 15 scenarios, in one run.
 - **Leaves at 15 million terms** were at first not made on a node of one core: sorting was priced at 32 bytes a term, and a circuit there has 384 MiB. Only the wire showed that.
+- **Pricing a patch by the source's rows,** and the groups by theirs. Under a product with 200 plans, a patch of all rows then looked cheap: `reprice_every_plan` went from 55 ms to 240 and more.
+  It was left out of the usual runs since it is slow to build, and so was found late. Rows now count as often as a join repeats them.
 - We guessed that a stored group number was why a circuit lost to its scan. To unpack one costs 0.1 ns. It was the wide copies, and the marking.
 
 ## Not built

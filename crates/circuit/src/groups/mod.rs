@@ -104,7 +104,7 @@ struct Run<'a> {
     sliced: Option<(&'a Slices, Sliced)>,
     /// The right side of an inner join, if only its changed rows can make a difference.
     only: Option<NodeId>,
-    /// How many rows one of the source gives on average, or more.
+    /// How many rows one of the source gives on average, or more. It is at least one.
     fan_out: f64,
 }
 
@@ -121,13 +121,14 @@ impl Groups {
     pub fn patch(&self, node: &Node, scene: &mut Scene) -> Result<Option<Change>> {
         let (mut runs, wanted, moves) = self.runs(scene)?;
         let (count, sum) = (self.table.rows as f64, |of: &dyn Fn(&Run) -> f64| runs.iter().map(of).sum::<f64>());
-        let all_cost = sum(&|run| scene.nodes[run.pass.from].rows() as f64) + count * MADE_GROUP_COST;
+        let all_cost = sum(&|run| scene.nodes[run.pass.from].rows() as f64 * run.fan_out) + count * MADE_GROUP_COST;
         let has_extremes = wanted.iter().any(|place| matches!(self.measures[*place].1.fold, Fold::Min | Fold::Max));
-        let patch_cost =
-            sum(&|run| (run.marks.cost() + run.unsliced().cost()) * run.share(scene) + run.second_cost(scene))
-                + count.min(sum(&|run| run.marks.count() as f64)) * PATCHED_GROUP_COST;
+        let each = |run: &Run| run.fan_out * run.share(scene);
+        let patch_cost = sum(&|run| (run.marks.cost() + run.unsliced().cost()) * each(run) + run.second_cost(scene))
+            + count.min(sum(&|run| run.marks.count() as f64 * each(run))) * PATCHED_GROUP_COST;
         let patch_cost = patch_cost * if has_extremes { EXTREME_COST } else { 1.0 };
-        let touched = self.touched(&runs, patch_cost.min(all_cost) / TOUCHED_ROW_COST, scene);
+        let row_cost = TOUCHED_ROW_COST * runs.iter().map(|run| run.fan_out).fold(1.0, f64::max);
+        let touched = self.touched(&runs, patch_cost.min(all_cost) / row_cost, scene);
         let Outcome { groups, results, have_rows, new_keys } = if let Some((groups, are_marked)) = touched {
             scene.note(Rule::TouchedGroups);
             if !are_marked {
@@ -168,6 +169,11 @@ impl Groups {
         Ok(Some(change))
     }
 
+    fn fan_out(&self, pass: &Pass, scene: &Scene) -> f64 {
+        let may_be_more = pass.steps.iter().any(|step| step.fans_out());
+        if may_be_more { (self.rows as f64 / scene.nodes[pass.from].rows().max(1) as f64).max(1.0) } else { 1.0 }
+    }
+
     fn is_old(&self, group: u32) -> bool {
         (group as usize) < self.table.rows
     }
@@ -196,7 +202,7 @@ impl Groups {
             let marks = Marks::none(&scene.nodes[pass.from]);
             let (numbering, passing) = (numbering.as_ref(), passing.as_ref());
             let has_same_filters = passing.is_some_and(|passing| passing.holds(pass, &altered, scene));
-            let (sliced, fan_out) = (None, self.rows as f64 / scene.nodes[pass.from].rows().max(1) as f64);
+            let (sliced, fan_out) = (None, self.fan_out(pass, scene));
             let mut run = Run {
                 pass,
                 numbering,
