@@ -124,9 +124,10 @@ impl Groups {
         let all_cost = sum(&|run| scene.nodes[run.pass.from].rows() as f64 * run.fan_out) + count * MADE_GROUP_COST;
         let has_extremes = wanted.iter().any(|place| matches!(self.measures[*place].1.fold, Fold::Min | Fold::Max));
         let each = |run: &Run| run.fan_out * run.share(scene);
-        let patch_cost = sum(&|run| (run.marks.cost() + run.unsliced().cost()) * each(run) + run.second_cost(scene))
+        let patch_cost = sum(&|run| (run.marks.cost() + run.unsliced().cost()) * each(run))
             + count.min(sum(&|run| run.marks.count() as f64 * each(run))) * PATCHED_GROUP_COST;
-        let patch_cost = patch_cost * if has_extremes { EXTREME_COST } else { 1.0 };
+        let patch_cost =
+            patch_cost * if has_extremes { EXTREME_COST } else { 1.0 } + sum(&|run| run.second_cost(scene));
         let row_cost = TOUCHED_ROW_COST * runs.iter().map(|run| run.fan_out).fold(1.0, f64::max);
         let touched = self.touched(&runs, patch_cost.min(all_cost) / row_cost, scene);
         let Outcome { groups, results, have_rows, new_keys } = if let Some((groups, are_marked)) = touched {

@@ -20,7 +20,7 @@ const SELECTIVE: usize = 32;
 /// Runs are skipped if that spares one row in this many. Fewer cost less to compute than to leave out.
 const SPARED_ONE_IN: usize = 4;
 /// A frame of at least so many rows is sieved if, of so many strips, no more than this share passes.
-const SIEVED_ROWS_MIN: usize = 1 << 14;
+const SIEVED_ROWS_MIN: usize = 4096;
 const SAMPLED_STRIPS: usize = 32;
 const SIEVED_SHARE_MAX: f64 = 0.4;
 /// Nor is it sampled for a condition that holds in this share of a dimension's rows.
