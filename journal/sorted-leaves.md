@@ -67,6 +67,24 @@ The five versions ran in turn, three times. Each figure is a median of ten answe
 The second column's steps were not timed apart, but `forecast` took 93 to 136 ms with leaves alone. `lunch_surcharge_since` gained by a rule that came with the slices: the columns of a range join may make cells.
 The last step is not shown to gain on the whole. The 85 leave out first matches, searches, `best_plan`, and scenarios that read other tables.
 
+## Through the wire
+
+At 15 million rows, on a node of one core and 3 GiB, while builds ran on other cores. Each request comes after a pause, and finds the caches cold. Two runs are medians of five by the survey, and the third the median of the last ten of twenty.
+The first has neither slices nor narrower sums, and no leaf for `a_wet_summer`. In ms:
+
+| Scenario | Three runs | The gate |
+|---|--:|--:|
+| `one_farm_gets_time` | 10.1, 9.8, 9.1 | 10 |
+| `one_outlet_pays_more` | **13.6, 14.5, 16.3** | 10 |
+| `the_spring_cut` | **15.0, 13.2, 15.1** | 9 |
+| `a_wet_summer` | **48, 65, 81** | 13 |
+
+Three gates are missed, and the fourth is met only just. Asked again at once, `the_spring_cut` took 8 ms and `a_wet_summer` 50. That is 3.3 ns a term, where `replay` takes 2 at five million, and the gate allows 0.87.
+Its two look-ups alone take 0.6, so it needs the prices joined into its terms. While its leaf was built, seven requests took 200 to 480 ms.
+`one_outlet_pays_more` spent 4.3 ms in patching its last groups, where to run all takes 1.3. Picking rows out of a strip has since been priced higher, which was not timed there.
+
+`load_values` has no circuit on such a node, and had none before: its baseline does not fit. So `one_creamery_bids_up` is scanned, in 105 to 145 ms.
+
 ## What it costs
 
 | | Before | After |
@@ -88,6 +106,7 @@ A customer's terms now lie in several cells, which is probably what the last two
 - **Leaves at 15 million terms** were at first not made on a node of one core: sorting was priced at 32 bytes a term, and a circuit there has 384 MiB. Only the wire showed that.
 - **Pricing a patch by the source's rows,** and the groups by theirs. Under a product with 200 plans, a patch of all rows then looked cheap: `reprice_every_plan` went from 55 ms to 240 and more.
   It was left out of the usual runs since it is slow to build, and so was found late. Rows now count as often as a join repeats them.
+- **Sieving only frames of 16,384 rows or more** was to spare small ones a kernel. It was not shown to gain, and a test of the rows that a filter reads failed by it. The bound is 4,096 again.
 - We guessed that a stored group number was why a circuit lost to its scan. To unpack one costs 0.1 ns. It was the wide copies, and the marking.
 
 ## Not built
@@ -96,6 +115,7 @@ A customer's terms now lie in several cells, which is probably what the last two
   It needs a second driver for the kernel, and helps only where cells are long.
 - **Keeping compiled kernels.** Compiling is 11% of a middling scenario and 17% of a small one, whose pass takes 0.1 to 0.5 ms. Marking is another 11 to 16%, and no other part has a tenth.
   Constants and ranges decide a kernel's steps, so only their assembly could be kept.
+- **Machine code for AVX2.** Without AVX-512 kernels are interpreted. It would take a second table of instructions, masks as vectors, half the registers, and other ways to turn floats into words, to multiply words and to permute eight floats.
 - **Leaves for windows and units.** `dearest_days` and `over_the_bundle` still take 7 to 10 ns a term.
 
 ## How it is checked

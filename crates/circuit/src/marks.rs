@@ -20,7 +20,7 @@ use crate::values::ascending;
 
 /// A source of so few rows is run whole sooner than it is searched.
 const SEARCHED_ROWS_MIN: usize = 512;
-/// In rows of a run of all: what it costs to read a strip, and to miss the cache for one that begins further from the last.
+/// In rows of a run of all: what it costs to pick rows out of a strip, and to miss the cache for one that begins further from the last.
 const STRIP_COST: usize = 12;
 const GAP_COST: usize = 24;
 const NEAR_ROWS_MAX: u32 = 64;
@@ -64,7 +64,8 @@ impl Marks {
     pub fn cost(&self) -> f64 {
         let of_part = |(_, rows): (usize, &RowSet)| {
             let gaps = rows.strips.windows(2).filter(|pair| pair[1].start - pair[0].start > NEAR_ROWS_MAX).count();
-            (rows.strips.len() * STRIP_COST + gaps * GAP_COST).max(rows.count)
+            let partial = rows.strips.iter().filter(|strip| strip.mask != u32::MAX).count();
+            rows.count + partial * STRIP_COST + gaps * GAP_COST
         };
         self.parts().map(of_part).sum::<usize>() as f64
     }
