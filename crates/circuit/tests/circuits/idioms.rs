@@ -53,7 +53,7 @@ impl Drawer {
     }
 
     /// The conditions are in the join or, for an inner one, perhaps above it.
-    fn tested_join(&mut self, left: Plan, kind: JoinKind, right: Plan) -> Plan {
+    pub fn tested_join(&mut self, left: Plan, kind: JoinKind, right: Plan) -> Plan {
         let mut on = self.tests(&left.columns(), &right.columns());
         let above = on.split_off(if kind == JoinKind::Inner && self.chance(0.4) { 1 } else { on.len() });
         left.join(kind, right, on).filter(above)
@@ -68,7 +68,7 @@ impl Drawer {
         (self.tested_join(left, kind, right), keys, theirs)
     }
 
-    fn first_match(&mut self, left: Plan) -> Plan {
+    pub fn first_match(&mut self, left: Plan) -> Plan {
         let (mut pairs, partition, mut theirs) = self.candidates(left);
         if self.chance(0.3) {
             let value = call(Function::Coalesce, [self.whole(&theirs, false), int(4)]);
@@ -228,7 +228,7 @@ impl Drawer {
     }
 
     /// A window whose calls depend on the order of peers, or on the distance between keys.
-    fn numbered(&mut self, plan: Plan) -> Plan {
+    pub fn numbered(&mut self, plan: Plan) -> Plan {
         let (mut columns, count) = (plain(&plan.columns()), self.rng.random_range(0..3));
         columns.retain(|_| self.chance(0.7));
         let Some(key) = self.pick(&columns, |ty| ty == Type::Int8) else { return plan };

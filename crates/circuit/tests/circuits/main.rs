@@ -3,6 +3,7 @@
 mod follow;
 mod idioms;
 mod leaves;
+mod narrow;
 mod plans;
 mod work;
 
