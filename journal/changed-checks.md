@@ -265,6 +265,8 @@ No second reader has seen these yet.
 | `pools.rs`, `a_short_scan_waits_for_no_long_one` | Both ask the one pool, with places. |
 | P77 and E47 of the list | They follow [the manual](../docs/limits.md#overload). Quotes are no longer shed. One with eight or fewer ahead can be, while others are. |
 | `tests/circuits/plans.rs` | Two operators in five are now idioms, and one statement in five picks one row. So the earlier seeds give other cases, also in `follow.rs`. |
+| `scanned` | **Less strict in one way:** the filled plan is pruned. Seed 14401 had a statement that divides by zero and sets only a column that nothing reads. A circuit never computes that, and the service raises the error when it admits the scenario, as was tried with SQL. |
+| `work.rs` | Its helper is split in two, and it has four more tests. |
 | `chosen_seeds` | It is `chosen_seeds_reach_every_rule`, runs 1,000 seeds for 300, and demands ten uses of each rule. |
 ## Sorted leaves
 

@@ -57,7 +57,9 @@ The generator drew operators one by one, and so lacked what only the binder make
 A report names the rules that it used, and the first 1,000 seeds must use each ten times. That showed at once that a group which loses its extreme was read again in one seed of 500.
 
 24 faults were then planted, one at a time, in the rules and in their guards. The first 1,000 seeds caught 19. Three more fell at seeds 1499, 1555 and 3993: handing columns on though rows come or go, leaving new keys unchecked, and taking a partner with new values for an edited bound.
-Too narrow a margin of a stretch passed 7,000 seeds, since long groups of peers hid it. A rank's test that sinks into a left join's right side was never drawn.
+Too narrow a margin of a stretch passed 7,000 seeds, since long groups of peers hid it. A rank's test that sinks into a left join's right side was not drawn at that time.
+To draw idioms more often straight over the large table only moved the misses about, and was dropped. `narrow.rs` changes a few rows under one idiom instead, and catches four of those five within 53 seeds.
+The partner with new values still needs the longer campaign, since it shows only where that row also moves ahead in a first match's order.
 
 ## Against 0.5, through the wire
 
@@ -98,8 +100,16 @@ That table also had first matches and changed orders. They have pages of their o
 
 ## The slowest tenth
 
-The whole replay on another, quicker machine, with 1 ms added for a request, had a median of 61 times and a slowest tenth of 8.5. With those rules and the sorted leaves it had 82 and 14 (one run each, the second beside an overloaded machine).
-The aim is 300 and 40. What is still under 20 times:
+The whole replay, 95 scenarios on committed levels with 1 ms added for a request. It ran on another machine than the figures above, on quiet cores while the others were overloaded. Before and after ran in turn.
+The second column has the sorted leaves too.
+
+| Gain over DuckDB's rerun | 59cdd347 | With those rules |
+|---|--:|--:|
+| Median | 41, 47, 47 | 73, 85, 94 |
+| Slowest tenth | 6.4, 7.2, 7.0 | 14.9, 15.4, 17.1 |
+
+One scenario lost much: `reprice_every_plan` took 280 to 320 ms for 36 to 47, since the groups' costs then chose to patch 3.3 million groups by their difference.
+The aim is 300 and 40. What is still near 20 times or under:
 
 | Scenario | Why |
 |---|---|

@@ -20,7 +20,7 @@ To take two tables of terms for one because their rows are equal would be wrong 
 | `swap_a_landlord` | 3.7, 3.7, 4.0 | 2.1, 2.2, 2.0 |
 | The hubs' circuit | 81 MiB, built in 600 | 40 MiB, 260 to 400 |
 
-Those recordings are older than the sharing of windows, whose gain is therefore not in this table.
+Those recordings are older than the sharing of windows, whose gain has not been timed. In a new capture of the hauliers' tender, two of the five windows become one.
 
 ## Rounds
 
@@ -34,6 +34,22 @@ The price is a fixed cost for each round that has a change, and a pass for each 
 The rest is a recursion that is run whole, and is skipped while its seed stays empty. Under `UNION` each round is joined with all before it, so there are at most 16, and none if equal rows can be told apart.
 
 One customer's change to a balance of 3,000 customers over twelve months computes under 60 rows (`work.rs`).
+
+Two recursions were written on the dairies' tables, since no workload has one: an allowance that is carried along twelve months for 8,300 farms, and commissions up a tree of sponsors.
+Through the wire, with the service's crates not optimised, and in turn with `SET circuits = off`. In ms:
+
+| Scenario | A scan | Rounds |
+|---|--:|--:|
+| One farm's allowance | 37, 29, 29 | 12, 12, 16 |
+| … later, on a calmer machine | 30, 21, 24 | 6.5, 6.7, 7.9 |
+| One scheme's | 31, 41, 43 | 20, 21, 20 |
+| All | 49, 29, 66 | 23, 27, 16 |
+| One sponsor's share | 8.1, 8.2, 9.3 | 7.8, 7.6, 8.0 |
+| One farm gets another sponsor | 17, 17, 15 | 8.5, 14, 13 |
+| All shares | 16, 14, 14 | 15, 15, 15 |
+
+The first computes 38 rows in all. So its time is the fixed cost, of 0.15 to 0.25 ms for each round and 0.1 for each pass that reads one. That does not grow with the customers, but at this size it leaves a small tree no gain.
+To read the changed rows of all rounds in one run would spare a quarter of it.
 
 ## Wrong guesses
 

@@ -32,7 +32,8 @@ fn sorted(batch: &Batch) -> Vec<Vec<Value>> {
 }
 
 fn scanned(open: &Plan, edits: &Edits, leaves: &Inputs) -> Result<Batch> {
-    match term_executor::run(&edits.fill(open.clone())?, leaves, limits(Thresholds::FULL))? {
+    // A statement's error in a column that nothing reads is found when the scenario is admitted, and not by its plan.
+    match term_executor::run(&algebra::prune(edits.fill(open.clone())?), leaves, limits(Thresholds::FULL))? {
         Outcome::Answered(answer) => Ok(answer.batch),
         Outcome::Declined(_) => panic!("the plan is too large"),
     }
