@@ -108,7 +108,7 @@ The second column has the sorted leaves too.
 | Median | 41, 47, 47 | 73, 85, 94 |
 | Slowest tenth | 6.4, 7.2, 7.0 | 14.9, 15.4, 17.1 |
 
-One scenario lost much: `reprice_every_plan` took 280 to 320 ms for 36 to 47, since the groups' costs then chose to patch 3.3 million groups by their difference.
+One scenario lost much: `reprice_every_plan` took 280 to 320 ms for 36 to 47, since the groups' costs then chose to patch 3.3 million groups by their difference. With the later pricing of a changed partner it takes 48 (one run).
 The aim is 300 and 40. What is still near 20 times or under:
 
 | Scenario | Why |
