@@ -31,3 +31,4 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 - A `SEEK` with a NULL or a division by zero among its first 33 values, though it passes over later ones.
 - `UPDATE … SET (a, b) = (SELECT …)` in a scenario, with `0A000`, which the manual does not list.
 - The fuzzer's judge reports a missed error for seed 28044 with `--nested --functions --recursive --with-changes`. A lateral set function of constants fails in PostgreSQL beside an empty table, where another order of the join would not run it.
+- It reports other trailing zeros for seed 29007 with `--nested --functions --recursive`. A query groups a capture's rows by zeros of 10 and of 80 places, and shows the other one. The capture has no `ORDER BY`, and PostgreSQL's rows seem to come in the order of its window.
