@@ -99,6 +99,15 @@ class Rig(Cluster):
     def cpu_s(self) -> list[float]:
         return [time.clock_gettime(~self.procs[node].pid << 3 | 2) if self.alive(node) else 0 for node in range(self.n)]
 
+    def has_all_copies(self, node: int, within_s: float) -> float | None:
+        """After how long, if at all. Four nodes lack a voter, so they are never whole."""
+        began = time.time()
+        while (waited := time.time() - began) < within_s:
+            if self.sql(node, "SELECT missing_copies, late_audits FROM whatif.health") == [(0, 0)]:
+                return round(waited, 1)
+            time.sleep(0.5)
+        return None
+
     def settle(self, within_s: float) -> None:
         end = time.time() + within_s
         while time.time() < end:
@@ -175,7 +184,7 @@ def play(rig: Rig, calls: int, args: argparse.Namespace) -> dict[str, bool]:
     time.sleep(args.seconds)
     busy = [(now - old) / args.seconds / args.cores_a_node for now, old in zip(rig.cpu_s(), used, strict=True) if now]
     print("busy:", *(f"{share:.0%}" for share in busy), dict(counters(kept) - before))
-    whole_s = rig.whole(kept[0], within=300)
+    whole_s = rig.has_all_copies(kept[0], within_s=300)
     rig.settle(2 * IDLE_WITHIN_S)
     idle_s = time.time() - start - args.seconds
     print(f"three copies {whole_s} s after the load, and idle {idle_s:.0f} s after it")

@@ -42,8 +42,8 @@ def _flood(stage: "Stage", rng: Random) -> Iterator[None]:
                 time.sleep(FLOOD_PAUSE_S)
 
     with ExitStack() as stack:
-        for _ in range(FLOODERS):
-            stack.enter_context(repeating(lambda node=rng.choice(nodes): flood(node), every_s=FLOOD_PAUSE_S))
+        for node in [rng.choice(nodes) for _ in range(FLOODERS)]:
+            stack.enter_context(repeating(lambda node=node: flood(node), every_s=FLOOD_PAUSE_S))
         time.sleep(WARM_UP_S)
         yield
     stage.await_whole(nodes)

@@ -47,7 +47,7 @@ const MODEST_ENDS_BY: f64 = 1.6;
 const WAIT_ALLOWED_MIN: f64 = 0.5;
 const FEW_AHEAD: usize = 8;
 /// Further work of a shape whose price is not known waits for one of these to end.
-const UNMEASURED_MAX: usize = 3;
+const UNMEASURED_MAX: usize = 2;
 /// A line stands if it has so many, and so many seconds of work.
 const STANDING: (usize, f64) = (3, 0.1);
 const SPEEDS: (f64, f64) = (0.15, 2.0);
@@ -197,7 +197,8 @@ impl Ledger {
                     self.demand.note_crowded(&bid.user, FLOOD_REMEMBERED_FOR, now);
                 }
             }
-            Some(_) => {}
+            // Or a flood would pass for modest while it waits for its price.
+            Some(_) => _ = self.demand.count(&bid.user, 0.0, bid.is_first, now),
         }
         objection.unwrap_or(Ruling::Booked(turn))
     }
@@ -222,7 +223,7 @@ impl Ledger {
             user: bid.user.clone(),
             shape: bid.shape,
             is_measured: measured.is_some(),
-            is_first: bid.admitted.is_none(),
+            is_first: bid.is_first,
             crowded_for: self.demand.crowded_for(&bid.user, now),
             price,
             class,

@@ -64,7 +64,7 @@ pub struct Turn {
     pub(crate) shape: Shape,
     /// Whether the price is more than a guess.
     pub(crate) is_measured: bool,
-    /// Whether it is its statement's first.
+    /// Whether it was given for its statement's first bid.
     pub(crate) is_first: bool,
     /// For so long there is no time to spare for its user. This goes round with bids too, so that a new gate takes no flood for a burst.
     pub(crate) crowded_for: Duration,
@@ -84,6 +84,8 @@ pub(crate) struct Bid {
     pub guess: Duration,
     /// Absent if the statement would rather wait.
     pub patience: Option<Duration>,
+    /// Whether its statement has made no other.
+    pub is_first: bool,
     /// Since the statement began.
     pub age: Duration,
     /// What its earlier gathers have cost.

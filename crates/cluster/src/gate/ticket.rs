@@ -21,10 +21,11 @@ pub struct Ticket {
     progress: Mutex<Progress>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Progress {
     spent: Duration,
     admitted: Option<Duration>,
+    has_bid: bool,
 }
 
 impl Ticket {
@@ -62,10 +63,12 @@ impl Ticket {
     }
 
     pub(super) fn bid(&self, id: BookingId, guess: Duration, crowded_for: Duration) -> Bid {
-        let Progress { spent, admitted } = *self.progress.lock();
+        let mut progress = self.progress.lock();
+        let (Progress { spent, admitted, .. }, is_first) = (*progress, !progress.has_bid);
+        progress.has_bid = true;
         let shape = Shape { statement: self.statement, size: (guess.as_micros() + 1).ilog2() as u8 };
         let (user, patience, age) = (self.user.clone(), self.patience, self.made.elapsed());
-        Bid { id, user, shape, guess, patience, age, spent, admitted, crowded_for }
+        Bid { id, user, shape, guess, patience, is_first, age, spent, admitted, crowded_for }
     }
 }
 

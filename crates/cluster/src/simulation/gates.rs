@@ -87,19 +87,31 @@ async fn nothing_is_refused_while_there_is_time_to_spare_and_light_work_waits_fo
     assert!(prompt > programs.len() * 95 / 100, "{prompt}");
 }
 
+async fn a_flood_takes_only_what_people_leave(ms: u64, a_second: u64) {
+    let world = start(6).await;
+    let flood = async {
+        sleep(Duration::from_secs(10)).await;
+        Stream { user: "programs", lengths_ms: &[ms], a_second }.send(&world, 30, None).await
+    };
+    let (people, flood) = tokio::join!(PEOPLE.send(&world, 40, None), flood);
+    assert_all_within(&people, IN_TIME);
+    let served_ms = answered(&flood).count() as u64 * ms;
+    assert!(served_ms > 30 * 540 * 7 / 10, "{served_ms} ms of scans of {ms} ms");
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_flood_of_any_size_takes_only_what_people_leave() {
-    for (ms, a_second) in [(4, 600), (50, 60), (600, 20)] {
-        let world = start(6).await;
-        let flood = async {
-            sleep(Duration::from_secs(10)).await;
-            Stream { user: "programs", lengths_ms: &[ms], a_second }.send(&world, 30, None).await
-        };
-        let (people, flood) = tokio::join!(PEOPLE.send(&world, 40, None), flood);
-        assert_all_within(&people, IN_TIME);
-        let served_ms = answered(&flood).count() as u64 * ms;
-        assert!(served_ms > 30 * 540 * 7 / 10, "{served_ms} ms of scans of {ms} ms");
-    }
+async fn a_flood_of_light_work_takes_only_what_people_leave() {
+    a_flood_takes_only_what_people_leave(4, 600).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_short_scans_takes_only_what_people_leave() {
+    a_flood_takes_only_what_people_leave(50, 60).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_long_scans_takes_only_what_people_leave() {
+    a_flood_takes_only_what_people_leave(600, 20).await;
 }
 
 #[tokio::test(start_paused = true)]
