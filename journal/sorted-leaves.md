@@ -107,6 +107,7 @@ A customer's terms now lie in several cells, which is probably what the last two
 - **Pricing a patch by the source's rows,** and the groups by theirs. Under a product with 200 plans, a patch of all rows then looked cheap: `reprice_every_plan` went from 55 ms to 240 and more.
   It was left out of the usual runs since it is slow to build, and so was found late. Rows now count as often as a join repeats them.
 - **Sieving only frames of 16,384 rows or more** was to spare small ones a kernel. It was not shown to gain, and a test of the rows that a filter reads failed by it. The bound is 4,096 again.
+- **Pricing a miss of the cache in every source.** 600 scattered rows of 60,000 then looked dearer than all, which a test of the rows read showed. Sources of up to 131,072 rows are taken to lie in the cache.
 - We guessed that a stored group number was why a circuit lost to its scan. To unpack one costs 0.1 ns. It was the wide copies, and the marking.
 
 ## Not built

@@ -24,6 +24,9 @@ const SEARCHED_ROWS_MIN: usize = 512;
 const STRIP_COST: usize = 12;
 const GAP_COST: usize = 24;
 const NEAR_ROWS_MAX: u32 = 64;
+/// A source of no more rows lies in the cache, where a strip costs less and a gap nothing.
+const CACHED_ROWS_MAX: usize = 1 << 17;
+const CACHED_STRIP_COST: usize = 4;
 /// Where this share of a right side has changed, all rows are taken to have a changed partner.
 const UNSOUGHT_SHARE_MIN: f64 = 0.9;
 /// Rows are scattered if each strip that has any has fewer on average.
@@ -61,11 +64,13 @@ impl Marks {
     }
 
     /// To run them, in rows of a run of all.
-    pub fn cost(&self) -> f64 {
+    pub fn cost(&self, node: &Node) -> f64 {
+        let (strip_cost, gap_cost) =
+            if node.rows() <= CACHED_ROWS_MAX { (CACHED_STRIP_COST, 0) } else { (STRIP_COST, GAP_COST) };
         let of_part = |(_, rows): (usize, &RowSet)| {
             let gaps = rows.strips.windows(2).filter(|pair| pair[1].start - pair[0].start > NEAR_ROWS_MAX).count();
             let partial = rows.strips.iter().filter(|strip| strip.mask != u32::MAX).count();
-            rows.count + partial * STRIP_COST + gaps * GAP_COST
+            rows.count + partial * strip_cost + gaps * gap_cost
         };
         self.parts().map(of_part).sum::<usize>() as f64
     }

@@ -124,7 +124,7 @@ impl Groups {
         let all_cost = sum(&|run| scene.nodes[run.pass.from].rows() as f64 * run.fan_out) + count * MADE_GROUP_COST;
         let has_extremes = wanted.iter().any(|place| matches!(self.measures[*place].1.fold, Fold::Min | Fold::Max));
         let each = |run: &Run| run.fan_out * run.share(scene);
-        let patch_cost = sum(&|run| (run.marks.cost() + run.unsliced().cost()) * each(run))
+        let patch_cost = sum(&|run| run.cost(scene) * each(run))
             + count.min(sum(&|run| run.marks.count() as f64 * each(run))) * PATCHED_GROUP_COST;
         let patch_cost =
             patch_cost * if has_extremes { EXTREME_COST } else { 1.0 } + sum(&|run| run.second_cost(scene));
@@ -342,6 +342,11 @@ impl Groups {
 }
 
 impl Run<'_> {
+    /// To run the marked rows as they are and as they were.
+    fn cost(&self, scene: &Scene) -> f64 {
+        [&self.marks, self.unsliced()].map(|marks| marks.cost(&scene.nodes[self.pass.from])).iter().sum()
+    }
+
     /// The fixed cost of its run as they were.
     fn second_cost(&self, scene: &Scene) -> f64 {
         let is_compiled = self.unsliced().count() >= scene.thresholds().shrink(COMPILED_ROWS_MIN);
