@@ -64,8 +64,10 @@ With `--people 0.4`, which the cores can just about do. One run each, before tha
 | … beside 300 programs a second | 16% | 71% | 86% | 83% | 94% | 17 | 14,308 | 5.0 s |
 | After a loss: the door | 42% | 37% | 34% | 79% | 92% | 63 | 838 | 23 s |
 | … the gate | 48% | 23% | 71% | 78% | 93% | **151** | 419 | 19 s |
+| … the gate, with that change | 60% | 31% | 73% | 78% | 95% | 109 | 319 | 18 s |
 
-**After the loss the gate is not plainly better.** It refuses more people and fewer programs. Why waits of 19 s got through was not found.
+**After the loss the gate is not plainly better.** It refuses more people and fewer programs. Why waits of 19 s got through was not found. In the last run one waited 12 s even before the loss.
+That run had all its copies 11 s after the load, and was idle after 25. In the two before it the check waited for a fifth voter, and never ended.
 On a lone node, booking took about 24 µs of a request that is weighed as a scan, by a profile on a busy machine. An everyday scenario is not booked.
 
 ## In the simulation
