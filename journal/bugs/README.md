@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1174 are mended, and 47 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1178 are mended, and 47 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -480,6 +480,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1174 are mended
 | [A view from a backup of version 0.4 could show another column just after the restore](restored_view_is_read_before_it_is_migrated.md) | A text whose questions crash the migration is refused until it is made again. |
 | [A resumed read through a store that ignores ranges loaded its first rows twice](resumed_read_doubles_rows.md) |  |
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
+| [RETURNING shows a value that was not stored](returning_shows_a_value_that_was_not_stored.md) | The refusal. |
 | [A few conjuncts of a change were tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) |  |
 | [A role named `"10"` takes the administrator's place in `has_table_privilege`](role_named_10_takes_the_administrators_place_in_the_catalog.md) |  |
 | [Over sorted rows, some groups show another of equal values than PostgreSQL](rollup_and_ordered_aggregates_lose_the_order_of_equal_values.md) | Only such groups over ordered rows fold texts. |
@@ -599,8 +600,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1174 are mended
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
 | [An upload without a header changed its first row](upload_without_a_header_changes_its_first_row.md) |  |
 | [Uploaded prices rounded a scenario's values](uploaded_prices_round_a_scenario.md) | A column shows each value with the places that the file gave it. |
+| [ON CONFLICT stores the later of two listed rows](upsert_takes_listed_rows_out_of_order.md) | That sort. |
 | [A user's function hides `array_agg`, `jsonb_each` and their kin](users_function_takes_the_name_of_a_built_in.md) |  |
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
+| [USING pads a character that PostgreSQL does not](using_pads_a_character_that_postgresql_does_not.md) |  |
 | [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
 | [A change to a reloaded table gave a capture's baseline if it read a view of the old one](view_in_a_subquery_lifts_a_refusal.md) | One that changes the new table and itself reads the old is refused too. |
@@ -1115,6 +1118,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1174 are mended
 | [A view of a sweep whose `COMPARE` selects the input cannot be read](new_view_of_a_sweep_over_a_compare_cannot_be_read.md) | Such a question goes by the columns of each use. |
 | [No capture could be made while `pg_temp` was first in the search path](no_capture_while_pg_temp_is_first.md) |  |
 | [An older capture that is in doubt cannot be read once its tables are dropped](older_capture_in_doubt_is_lost_with_its_tables.md) | An accepted capture may give a number in place of an error. |
+| [ON CONFLICT after a bare select list is a syntax error](on_conflict_after_a_select_without_from_is_a_syntax_error.md) |  |
 | [One `REFRESH` of many captures takes a table past its bound on captures](one_refresh_passes_the_bound_on_a_tables_captures.md) |  |
 | [A subquery failed though a one-time test that is written after it is false](one_time_test_comes_after_a_subquery.md) |  |
 | [A one-time test failed in a branch or a side of a join that PostgreSQL rules out while it plans](one_time_test_fails_in_a_part_that_is_ruled_out.md) | Where PostgreSQL does make the test beside such conditions, it raises its error here only if some row asks for it, as in version 0.2.2. |

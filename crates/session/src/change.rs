@@ -39,6 +39,11 @@ pub(crate) async fn change(
     }
     let bound = call.bind(scope, |mut binder| binder.change(step, &table.table))?;
     let returning = call.bind(scope, |mut binder| binder.returning(step, &table.table))?;
+    // It is computed apart from the change, so it must be sure to agree with it.
+    if !step.is_insert() && returning.as_ref().is_some_and(|query| !algebra::is_steady(&query.plan)) {
+        return Err(Error::unsupported("RETURNING beside a subquery whose value depends on the order of its rows")
+            .with_hint("Sum numerics in the place of floats, or read the rows with a SELECT afterwards."));
+    }
     let (mut stored, tag) = (vec![], tag_of(&bound));
     let count = match step.is_insert() && (returning.is_some() || step.conflict_target().is_some()) {
         true => {

@@ -412,6 +412,10 @@ fn merge(
                     from_right.push((on.len() - 1, left));
                     return right.cast(Type::Numeric);
                 }
+                Preserved::Neither if right.ty() == Type::BPCHAR && left.ty().is_character() && left.ty() != right.ty() => {
+                    from_right.push((on.len() - 1, left));
+                    return Ok(right);
+                }
                 _ => left,
             };
             let ty = if ty.is_numeric() { value.ty().as_numeric() } else { ty };

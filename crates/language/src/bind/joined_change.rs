@@ -13,6 +13,7 @@ use super::qualify::in_order_of_cost;
 use super::scope::{Clause, Scope};
 use super::typing::Operand;
 use crate::build::decorrelate::Decorrelator;
+use crate::build::inherit::{Twins, inherited_order, is_listed, is_sorted};
 use crate::syntax::{Inserted, Step, Verb};
 use crate::{Declaration, Effect, Insert, JoinedChange, Table};
 
@@ -35,7 +36,14 @@ impl Binder<'_> {
             }
             Verb::Insert(insert) => {
                 row.clear();
-                (self.new_rows(insert, table)?, Effect::Insert)
+                let mut rows = self.new_rows(insert, table)?;
+                // Of two rows with one key the first is stored, and `RETURNING` lists them as they came.
+                if (step.conflict_target().is_some() || step.returns_rows()) && (is_sorted(&rows) || is_listed(&rows)) {
+                    let columns = rows.columns();
+                    let keys = inherited_order(&mut rows, Twins::Together, &mut self.builder);
+                    rows = Plan::Sort { input: Box::new(rows), keys }.keep(columns);
+                }
+                (rows, Effect::Insert)
             }
             Verb::Merge(_) => unreachable!("a MERGE is more than one change"),
             Verb::Set(_) | Verb::Scenario => unreachable!("a SET changes no table, and names are written out first"),

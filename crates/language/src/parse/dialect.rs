@@ -54,6 +54,11 @@ impl Dialect for Ours {
         supports_unicode_string_literal() -> bool;
     }
 
+    /// `ON CONFLICT` may follow a select list.
+    fn is_column_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        *keyword != Keyword::ON && POSTGRES.is_column_alias(keyword, parser)
+    }
+
     /// The signs for matching patterns bind like `||`, and not like the word `LIKE`.
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         use Token::*;

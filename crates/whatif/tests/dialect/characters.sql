@@ -13,6 +13,7 @@ SELECT id, s::char(5), s::char(2), s::char, s::bpchar, k::char(3), d::char(12), 
 SELECT c, count(*), min(c), c = 'one  ', c < 'two', c IN ('one ', 'x'), c = ANY ('{two,"one "}'), c = ANY (ARRAY['one ']), c LIKE 'one', c ~ 'e $', upper(c) FROM (SELECT s::char(4) AS c FROM a) padded GROUP BY c
 SELECT c, c = t, c = t::text, c = ANY (ARRAY[t]), nullif(c, t), nullif(c, t::text), coalesce(c, t), coalesce(t, c), CASE WHEN id = 1 THEN c ELSE t END, CASE WHEN id = 1 THEN t ELSE c END FROM (SELECT id, t::char(3) AS c, (t || ' ')::varchar AS t FROM b) padded
 SELECT c, n FROM (SELECT t::char(2) AS c FROM b) one JOIN (SELECT t::char(4) AS c, count(*) AS n FROM b GROUP BY 1) other USING (c)
+SELECT concat(k, '|') FROM (SELECT 'a'::char(3) AS k) one JOIN (SELECT N'a' AS k) other USING (k)
 SELECT c, length(c), octet_length(c) FROM (SELECT t::char(2) AS c FROM b UNION ALL SELECT s::char(6) FROM a UNION ALL SELECT 'z ') mixed
 SELECT c, (SELECT octet_length(c) + count(*) FROM c) FROM (SELECT t::char(2) AS c FROM b UNION ALL SELECT t::char(3) FROM b) mixed
 SELECT c FROM (VALUES (N'a|b  '), ('a|b'), ('c'), ('c ')) listed (c) GROUP BY c
