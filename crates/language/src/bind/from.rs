@@ -412,7 +412,9 @@ fn merge(
                     from_right.push((on.len() - 1, left));
                     return right.cast(Type::Numeric);
                 }
-                Preserved::Neither if right.ty() == Type::BPCHAR && left.ty().is_character() && left.ty() != right.ty() => {
+                Preserved::Neither
+                    if right.ty() == Type::BPCHAR && left.ty().is_character() && left.ty() != right.ty() =>
+                {
                     from_right.push((on.len() - 1, left));
                     return Ok(right);
                 }
