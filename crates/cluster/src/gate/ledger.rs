@@ -56,6 +56,8 @@ const PRESUMED_WEIGHT: f64 = 0.05;
 /// A booking whose release is lost goes so long after it was due, or once one that came so much later has overtaken it.
 const LAPSES_AFTER: Duration = Duration::from_secs(2);
 const OVERTAKEN_AFTER: Duration = Duration::from_millis(500);
+/// A line that has not moved for so long may hold only the bookings of a dead coordinator. One scan is let in, to overtake them.
+const PROBED_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Ledger {
@@ -72,6 +74,8 @@ pub(super) struct Ledger {
     stood: Rate,
     served: Rate,
     advanced: Option<Instant>,
+    /// When a scan last came or went.
+    moved: Option<Instant>,
 }
 
 struct Booking {
@@ -188,6 +192,8 @@ impl Ledger {
         let has_begun = bid.admitted.is_some_and(|earlier| earlier > LIGHT_MAX || turn.price <= LIGHT_MAX);
         let objection =
             bid.patience.filter(|_| !has_begun).and_then(|it| self.objection(&turn, tier, it, bid.age, now));
+        let is_probe = turn.class == Class::Scan && self.moved.is_some_and(|at| at + PROBED_AFTER <= now);
+        let objection = objection.filter(|it| !(is_probe && matches!(it, Ruling::Refused { .. })));
         match &objection {
             None => self.enter(&turn, tier, now),
             Some(Ruling::Refused { .. }) => {
@@ -305,11 +311,17 @@ impl Ledger {
         let booking =
             Booking { id, user, shape, tier, class, price_s, is_measured, done_s: 0.0, made: now, due, lapses };
         self.line.insert(place, booking);
+        if class == Class::Scan {
+            self.moved = Some(now);
+        }
     }
 
     fn release(&mut self, id: BookingId, cost: Option<(Shape, Duration)>, now: Instant) {
         let stands = self.has_standing_line(now);
         let booking = self.line.iter().position(|it| it.id == id).map(|place| self.line.remove(place));
+        if booking.as_ref().is_some_and(|it| it.class == Class::Scan) {
+            self.moved = Some(now);
+        }
         let Some((shape, cost)) = cost else { return };
         self.prices.learn(shape, cost, now);
         for guessed in self.line.iter_mut().filter(|it| it.shape == shape && !it.is_measured) {
