@@ -4,7 +4,9 @@ Promise: "Nothing is refused while there is time to spare" (docs/limits.md, Over
 Cause: the gate (cluster/src/gate/ledger.rs) keeps the bookings of a coordinator that is down until they lapse, which is after the whole
 line's price and more, or until a later scan overtakes them. None does, since all later ones are refused.
 """
-import os, threading, time
+import os
+import threading
+import time
 from lab import Cluster, failed, run, timed, verdict
 
 SCENARIO = "WHAT IF (UPDATE calls SET discount = 0.5 WHERE md5(repeat(call_id::text, 30)) < '8{}') SELECT sum(revenue) FROM revenue"
