@@ -223,7 +223,7 @@ Two things that were tested have no twin under circuits: that a scenario does no
 
 ## The former evaluator is deleted
 
-No second reader has seen these yet.
+[A second reader](second-reading-of-the-checks.md#from-59cdd347-to-09ef703e) has seen these.
 
 | Check | Change |
 |---|---|
@@ -238,7 +238,7 @@ No second reader has seen these yet.
 
 ## `character` is a type
 
-No second reader has seen these yet. Each new answer is PostgreSQL's.
+[A second reader](second-reading-of-the-checks.md#from-59cdd347-to-09ef703e) has seen these. Each new answer is PostgreSQL's.
 
 | Check | Change |
 |---|---|
@@ -249,11 +249,10 @@ No second reader has seen these yet. Each new answer is PostgreSQL's.
 | `exact/tests/it/functions.rs` | An error of class 42 from PostgreSQL no longer counts against a row's types if we give the same one: a range's brackets are read when it is computed. It also draws the new types. |
 | `pg_catalog.rs` | A table has three more columns. |
 | The fuzzer's `--nested` | It draws `character` and ranges too, so its earlier seeds give other cases. |
+
 ## The gate
 
-## The circuits' property test draws idioms
-
-No second reader has seen these yet.
+[A second reader](second-reading-of-the-checks.md#from-59cdd347-to-09ef703e) has seen these.
 
 | Check | Change |
 |---|---|
@@ -264,13 +263,19 @@ No second reader has seen these yet.
 | `scheduler/tests/shares.rs` | Its capture is marked as long, where it waited for its head start to end. |
 | `pools.rs`, `a_short_scan_waits_for_no_long_one` | Both ask the one pool, with places. |
 | P77 and E47 of the list | They follow [the manual](../docs/limits.md#overload). Quotes are no longer shed. One with eight or fewer ahead can be, while others are. |
+
+## The circuits' property test draws idioms
+
+| Check | Change |
+|---|---|
 | `tests/circuits/plans.rs` | Two operators in five are now idioms, and one statement in five picks one row. So the earlier seeds give other cases, also in `follow.rs`. |
 | `scanned` | **Less strict in one way:** the filled plan is pruned. Seed 14401 had a statement that divides by zero and sets only a column that nothing reads. A circuit never computes that, and the service raises the error when it admits the scenario, as was tried with SQL. |
 | `work.rs` | Its helper is split in two, and it has four more tests. |
 | `chosen_seeds` | It is `chosen_seeds_reach_every_rule`, runs 1,000 seeds for 300, and demands ten uses of each rule. |
+
 ## Sorted leaves
 
-No second reader has seen this yet.
+[A second reader](second-reading-of-the-checks.md#from-59cdd347-to-09ef703e) has seen these.
 
 | Check | Change |
 |---|---|

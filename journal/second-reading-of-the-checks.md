@@ -110,3 +110,35 @@ A second reader (a model) who wrote none of these read them, and ran nothing. It
 
 Repaired since, as proposed: `secrets.rs`, `bench::Service`, both points of `random_constraints.rs`, and `demo.rs`. Those repairs have had no reader.
 Not yet repaired: `keeping.rs`, `cold_starts.rs`, `giving_a_side_up_loses_files…` and the equal values on three nodes. The reader also noted that most Rust tests no longer run the optimised program.
+
+## From 59cdd347 to 09ef703e
+
+By a model that wrote none of the changes. It read the differences, and ran none of these checks.
+
+| Check | As strict? | Repair |
+|---|---|---|
+| `shedding.rs`: overload, slow machines, bursts, a node that is cut off | Yes. Rates, limits and seeds are the same, and a scan takes 25, 50 or 200 ms as before. The simulated core now preempts by turn, which `scheduler/tests/line.rs` holds the real one to. | |
+| … `repair_keeps_to_its_share_beside_late_scans_but_goes_on` | **No.** A fault test's workload changed, from 8 to 48 MB. Repair must be six times quicker, which is stricter. But it may also take six times as much from the scans, and their outcomes are dropped, as they were. | Keep the waits of `traffic`, and demand nine tenths of the capacity in time. Make a scan's core pay for each chunk, or that shows nothing. |
+| … `a_late_holder_keeps_the_work_that_no_other_can_do` | The assertion is the same, but what it guarded is deleted. It now shows only that unhedged work stays put. | Name it for that. |
+| `simulation/client.rs`, `senders.rs`, `scheduler/tests/shares.rs`, `pools.rs`, `promises/lab/episodes.py` | Yes. Earlier seeds deal the same episodes. The gate's are dealt only from seed 2,000,000, which `make` never runs. | Run one such seed in CI. |
+| `scheduler/tests/it.rs` | Two of three are. **Bulk work's first niceness** is demanded as exactly, but is a scan's plus 5, by design. | None. |
+| P77, E47 | **The promise is weaker,** as the manual says: one with eight or fewer ahead may be refused, and a modest user has 1.6 times the patience where she had about seven. The entry names only the first. | Name the second. |
+| `a_scenario_that_names_a_key_goes_to_its_shard_alone` | **No: deleted. P79 still promises it,** "asks only their shards", and E46 still describes the former evaluator. `pruning.rs` covers only a `SELECT` that names the key. | Restore the test as an open bug, or reword P79 and E46 and list the loss in the changelog. |
+| `Star::ask` | **Not quite.** It waited for a circuit, and held that answer to the rerun. Now its first answer may be a scan too, if no circuit is built yet. Callers of `is_patched` and `comes_to_be_wired` do wait, and all others have gained the scan. | Ask once more under `level_cache = wait`. |
+| `Star::is_patched`; `provisioning.rs` | Stricter: they bound the work. The word `skipped` is no longer demanded of a scan. | |
+| `evaluator.rs` | **No,** in four places: a `WITH` query computed once (`work.rs` has a twin below SQL); a `DISTINCT` count spared when only a sum changes; no bound on the work in `an_extreme_and_a_sum_with_nulls…`; and two keys' rows may be 2 to 600 where they were 40 to 600. The tests of errors and of a missing circuit have true twins. | Bound `terms_read` in the second and third. |
+| `a_patched_sum_shows_the_places…` | **No,** as listed: the answer is checked, and the work is not. | None, if a group may be added up again. |
+| `fuzz.rs`, the fuzzer's `WAYS` | Yes, for the code that is left. Seeds are the same. | |
+| `terms_that_cannot_fold_are_sorted…` | Stricter about the work. **No test demands a level that is made only for its order.** | Add one with `circuits = off`, or delete that way. |
+| `a_circuit_that_is_wanted_displaces…` | For eviction, yes. **But its workload was changed because it failed:** a scenario that fitted a circuit no longer does, and the new one changes a row that the query drops. | Keep the former scenario too, with its answer held to the rerun, and record the memory as a regression. |
+| `circuits_are_built_before_anyone_asks…` (not listed) | Yes. After a refresh it demands a followed circuit in place of a built one. | List it. |
+| `tests/circuits`: `scanned` | **No,** as listed. Every case now compares with a pruned plan, so a fault of `prune` is on both sides, and the excuse for seed 14401 was only tried by hand. | Add that statement as a test in SQL. Prune only where the whole plan fails and the circuit does not. |
+| … `plans.rs`, `work.rs`, `chosen_seeds_reach_every_rule` | Stricter than at 59cdd347. Former seeds give other cases, but 1,000 have about twice as many plain operators as the former 300. The ten uses are now pooled, so one rule is reached only 3 times in general plans. | |
+| The `.slt` files, psycopg's test, `statements.rs`, `pg_catalog.rs` | Yes: refusals became answers. The two that count rows leave open only which of equal values shows. | |
+| `exact/tests/it/functions.rs` | **Slightly less.** The excuse is for any function and any code of class 42, where a range's brackets need only `42601`. | Excuse only `42601`, for a range. |
+| `session/tests/it/changes.rs` (not listed) | Yes for existing callers. The new `upserts.rs` takes `21000` and `23505` for each other. | List it. |
+| `bugs/checks/full_hour.py`, `promises/lab/gates.py` (new, then changed; not listed) | The first waits for no missing copy and no late audit, in place of `under_replicated = 0`, which four nodes cannot reach. That leaves voters out on larger clusters too. The second is the same. | Use `whole` from five nodes on, and list it. |
+| `operations.rs`, `nested.rs`, `workbench_off_loopback.py`, the fuzzer's `--nested` | Yes, or stricter. | |
+| Five deleted scripts of `bugs/open` | Each has a test in its place. Those of the sort and of the percentile use other data than their scripts. | |
+
+Repaired since: the excuse in `functions.rs`, and the deleted test of a named key, which is now an open bug. The other repairs are still to be made.

@@ -95,3 +95,7 @@ Here the typical wait is the coordinator's, for those that asked the holders. Th
 - **The voters are the tail.** Four of the five were last in 55% of the statements, and one alone in 35%, though none has a slow processor. In a cluster of 24 they hold a full share of the shards.
 - **People are refused more than programs,** which is the wrong way round. Their scans ask 0.85 of the line even after the refusals, and the programs 0.27.
 - **Nearly all waits of over 5 s began in the first two seconds,** when no shape had a price yet.
+
+## The second question for 200 machines
+
+Circuits now follow refreshes, the gate has replaced the door, and percentiles go in rounds. Does one gate hold with 200 coordinators and relays, and through the loss of a rack? Do early hedges cut a lone program's tail? Only machines have relays and hosts' pauses.

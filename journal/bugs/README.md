@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1179 are mended, and 47 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1179 are mended, and 48 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -46,6 +46,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1179 are mended
 | [A join on a unique key and a sum takes four to ten times as long as it did](join_on_a_unique_key_and_a_sum_is_five_times_slower.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
 | [The migration binds each view with a question twice for every schema](migration_binds_every_view_twice_for_each_schema.md) | slow |
+| [A scenario that names one key asks every shard](scenario_that_names_a_key_asks_every_shard.md) | slow |
 | [`trace()` of a chain of joins takes exponential time](trace_of_a_chain_of_joins_takes_exponential_time.md) | slow |
 | [A join whose result comes in waves pays for its copied side in each](waves_repeat_a_joins_copied_side.md) | slow |
 | [On twelve nodes, Larkspur's scenarios are slower than in 0.2.3, above all just after capturing](working_day_is_slower_after_a_capture.md) | slow |

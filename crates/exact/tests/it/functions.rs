@@ -139,7 +139,7 @@ fn check(referee: &mut Referee, rng: &mut StdRng, function: &Function, types: &[
         let our_code = ours.as_ref().err().map_or("", |error| error.code.as_str());
         claim = match theirs.split_once(": ") {
             Some((ty, _)) if ty != expr.ty().name() => Some("has another type"),
-            None if theirs.starts_with("42") && theirs != our_code => Some("takes these types"),
+            None if theirs.starts_with("42") && (theirs != our_code || theirs != "42601") => Some("takes these types"),
             shown => belied(&expr, function, &values, shown.map(|(_, value)| value == "NULL").ok_or(())),
         };
         outcome = format!("PostgreSQL: {theirs}");
