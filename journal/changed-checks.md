@@ -280,3 +280,14 @@ Two things that were tested have no twin under circuits: that a scenario does no
 | Check | Change |
 |---|---|
 | `chosen_seeds_reach_every_rule` | The ten uses of each rule may now also come from 603 further plans over many terms, whose answers are checked too. Once a second run had a price, the first 1,000 plans read a group in doubt again only 3 times. Together they do so 27 times. |
+
+## Tests of circuits on three nodes
+
+The first two failed once in a whole run, at a load of 200, and neither by hand under load. By reading, a request was hedged to a second holder, which has no circuit, or a refresh gave up waiting for its circuits. It now waits for at least a second.
+No second reader has seen these.
+
+| Check | Change |
+|---|---|
+| `Star::is_patched` | It bounds the work of the run that circuits answered wholly, where it bounded that of one more, which might be a scan. |
+| `holders_follow_a_refresh…` | **Less strict:** it refreshes until one first scenario finds all circuits, where the very first had to. Stricter: those must be behind, which only one that has followed can be. |
+| `a_select_reads_sharded_rows…` | It had not failed, but could in the same way. It asks until circuits answer wholly. |

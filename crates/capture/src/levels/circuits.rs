@@ -31,6 +31,7 @@ const SCATTERED_ONE_IN: u64 = 4;
 /// A capture that took longer than both of these waits for its circuits. Nothing interrupts it then, so that has a bound.
 const SLOW_FOR_ANY_ROWS: Duration = Duration::from_secs(2);
 const SLOW_FOR_A_ROW: Duration = Duration::from_micros(1);
+const AWAITED_MIN: Duration = Duration::from_secs(1);
 const AWAITED_MAX: Duration = Duration::from_secs(10);
 
 /// What circuits have done for one scenario.
@@ -170,7 +171,7 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    /// Waits for what the first scenario needs, but no longer than the statement `took`, which read so many rows.
+    /// Waits for what the first scenario needs, for a second or as long as the statement `took`, which read so many rows.
     ///
     /// To follow a refresh costs little. To build would add a fifth to most captures, whose first scenario can as well be a scan.
     /// But one that was slow for its rows has a residual that is slow to scan.
@@ -178,7 +179,7 @@ impl Progress {
         let rows_a_core = rows / (dataflow.cluster.node_count() * dataflow.node.cores).max(1) as u64;
         let is_slow = took > SLOW_FOR_ANY_ROWS.max(SLOW_FOR_A_ROW.mul_f64(rows_a_core as f64));
         let needed = if is_slow { &self.built } else { &self.followed };
-        _ = tokio::time::timeout(took.min(AWAITED_MAX), needed.cancelled()).await;
+        _ = tokio::time::timeout(took.clamp(AWAITED_MIN, AWAITED_MAX), needed.cancelled()).await;
     }
 }
 

@@ -27,13 +27,16 @@ fn is_all_wired(explained: &str) -> bool {
     explained.contains("In circuits") && !explained.contains("not built yet") && !explained.contains("no circuit can")
 }
 
-/// Holds the answer to a rerun's until circuits give all of it.
-pub fn comes_to_be_wired(star: &mut Star, query: &str, statements: &str) {
+/// Holds the answer to a rerun's until circuits give all of it, and explains that run.
+pub fn comes_to_be_wired(star: &mut Star, query: &str, statements: &str) -> String {
+    let mut explained = String::new();
     eventually(&format!("circuits answer {statements} of {query}"), || {
         star.ask(query, statements).unwrap();
-        is_all_wired(&analyzed(star, statements, "SELECT * FROM c").unwrap())
+        explained = analyzed(star, statements, "SELECT * FROM c").unwrap();
+        is_all_wired(&explained)
     });
     star.ask(query, statements).unwrap();
+    explained
 }
 
 fn metric(http: &Http, name: &str) -> f64 {
@@ -93,8 +96,11 @@ fn a_select_reads_sharded_rows_beside_their_circuits() -> Result<()> {
         "SELECT k, max(bill) FROM c JOIN a USING (a) GROUP BY 1",
         "SELECT a, bill FROM c ORDER BY 2 DESC, 1 LIMIT 3",
     ] {
-        let told = analyzed(&mut star, ONE_ROW, select)?;
-        assert!(is_all_wired(&told) && told.contains("within the last plan"), "{told}");
+        eventually(select, || {
+            let told = analyzed(&mut star, ONE_ROW, select).unwrap();
+            assert!(told.contains("within the last plan"), "{told}");
+            is_all_wired(&told)
+        });
         let [answer, rerun] = [select.to_owned(), format!("WITH c AS ({BILLS}) {select}")]
             .map(|select| star.client.execute(&format!("WHAT IF ({ONE_ROW}) {select}")).unwrap());
         assert!(answer.equals(&rerun, false), "{select}");
@@ -217,11 +223,14 @@ fn holders_follow_a_refresh_and_then_build_what_is_worn() -> Result<()> {
     let mut star = Star::on(3)?;
     star.capture(BILLS, "UPDATE f SET x")?;
     comes_to_be_wired(&mut star, BILLS, ONE_ROW);
-    star.client.execute("UPDATE f SET x = x + 1 WHERE id % 500 = 0")?;
-    star.client.execute("REFRESH CAPTURE c")?;
-    assert!(is_all_wired(&analyzed(&mut star, ONE_ROW, "SELECT * FROM c")?));
-    eventually("no circuit is behind", || !star.ask(BILLS, ONE_ROW).unwrap().contains("behind"));
-    assert!(is_all_wired(&analyzed(&mut star, ONE_ROW, "SELECT * FROM c")?));
+    // Any request may be hedged to a second holder, which has no circuit. Only one that has followed can be behind.
+    eventually("the first scenario after a refresh finds all circuits", || {
+        star.client.execute("UPDATE f SET x = x + 1 WHERE id % 500 = 0").unwrap();
+        star.client.execute("REFRESH CAPTURE c").unwrap();
+        let first = analyzed(&mut star, ONE_ROW, "SELECT * FROM c").unwrap();
+        is_all_wired(&first) && first.contains(" terms behind")
+    });
+    eventually("no circuit is behind", || !comes_to_be_wired(&mut star, BILLS, ONE_ROW).contains("behind"));
     Ok(())
 }
 

@@ -9,8 +9,7 @@ const CHARGES: &str = "SELECT a.k, count(*), sum(round(x * z / 7, 2)), sum(round
     FROM f JOIN a USING (a) JOIN p ON (p.k, p.m, p.h) = (a.k, 0, 0) JOIN tags ON (tags.b, tag) = (f.b, 0) GROUP BY 1";
 
 fn read_for(star: &mut Star, query: &str, statements: &str) -> Result<u64> {
-    comes_to_be_wired(star, query, statements);
-    terms_read(&analyzed(star, statements, "SELECT * FROM c")?)
+    terms_read(&comes_to_be_wired(star, query, statements))
 }
 
 #[test]

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use bench::{Connection, Service};
 
 use crate::WHATIF;
-use crate::circuits::{analyzed, comes_to_be_wired, terms_read};
+use crate::circuits::{comes_to_be_wired, terms_read};
 
 const FACTS: u64 = 60_000;
 const SETTINGS: &str = "SET merge_limit_terms = 5000; SET long_scan_terms = 5000; SET level_cache = off";
@@ -83,8 +83,7 @@ impl Star {
 
     /// Whether circuits answer it, and compute again only a small part of what a scan would read.
     pub fn is_patched(&mut self, query: &str, statements: &str) -> Result<bool> {
-        comes_to_be_wired(self, query, statements);
-        Ok(terms_read(&analyzed(self, statements, "SELECT * FROM c")?)? < FACTS / 4)
+        Ok(terms_read(&comes_to_be_wired(self, query, statements))? < FACTS / 4)
     }
 }
 
