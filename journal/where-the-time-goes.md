@@ -90,7 +90,7 @@ The gate's build is from before its last mends, and also has circuits that follo
 | Larkspur's others | 407 | 28% | 20 | 254 | 35 | 98 | 162 | 235 | 30 |
 | The tariffs' | 1,339 | 51% | 20 | 952 | 23 | 380 | 695 | 932 | 226 |
 
-Here the typical wait is the coordinator's, for those that asked the holders. The mean machine computed for 52% of the time, spent 31% on messages, timers and the kernel, and was idle for 12%.
+Here the typical wait is the coordinator's, for those that asked the holders. The mean machine computed for 52% of the time, spent 31% on upkeep, messages and the kernel, and was idle for 12%. The sampler did not yet tell upkeep's threads from the network's.
 
 - **The voters are the tail.** Four of the five were last in 55% of the statements, and one alone in 35%, though none has a slow processor. In a cluster of 24 they hold a full share of the shards.
 - **People are refused more than programs,** which is the wrong way round. Their scans ask 0.85 of the line even after the refusals, and the programs 0.27.
@@ -99,3 +99,45 @@ Here the typical wait is the coordinator's, for those that asked the holders. Th
 ## The second question for 200 machines
 
 Circuits now follow refreshes, the gate has replaced the door, and percentiles go in rounds. Does one gate hold with 200 coordinators and relays, and through the loss of a rack? Do early hedges cut a lone program's tail? Only machines have relays and hosts' pauses.
+
+## On 200 machines again
+
+**The hour went worse than before, and the early hedges did not help** ([raw](../scale/results/200-09ef703e)). It is one run of 09ef703e at the same size. Two things differ besides the code, so this is no clean comparison:
+these machines all lacked AVX-512, which the first 200 were not reported to, and `with_demand` was in the hour. That ran for 180 s (seed 143830169), and a rack with a voter was cut off after 75.
+
+| ms | Sent | Limit | Typical | Slowest 1%, or longest | Half have the request | Half are done | 90% are | The last is | The median holder took |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| **Alone:** everyday | 1,600 | 2.2 | 4.4 | 9.8 | | | | | |
+| A quote | 90 | 4.2 | 13 | 83 | 3.9 | | | 5.1 | 1.0 |
+| A program | 21 | 7 | 69 | 106 | 14 | 23 | 36 | 60 | 7.6 |
+| `itemised.cut_prices` | 7 | 22 | 244 | 270 | 15 | 80 | 137 | 230 | 65 |
+| `with_demand`, which took 10 s; its first three took 570 to 750 | 2 | 21 | 1,179 | 1,333 | 18 | 1,154 | 1,193 | 1,235 | 109 |
+| **The hour, before the loss:** everyday | 1,625 | 2.2 | 13 | 147 | | | | | |
+| Quotes | 14,959 | 4.2 | 24 | 233 | 9 | | | 11 | 1.2 |
+| Programs, of which 57% were missed | 3,808 | 7 | 1,362 | 9,908 | 27 | 72 | 962 | 1,482 | 23 |
+| Larkspur's others, 44% | 341 | 22 | 114 | 17,296 | 59 | 101 | 333 | 808 | 32 |
+| The tariffs', 71% | 1,020 | 22 | 24 | 48,317 | 50 | 239 | 1,301 | 2,527 | 17 |
+
+The waits are again of those that were answered. So few scans were that the typical one of the last two rows is a scenario that one node answers.
+
+| The mean machine, % of its cores | Answering | Upkeep and messages | The kernel and tunnels | Waiting for the disk | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| While another node answers alone | 0.1 | **27** (1.5 in the first run) | 9 | 0 | 3 | 61 |
+| Programs, alone | 7 | **39** (2.8) | 8 | 0 | 2.5 | 43 |
+| The hour, before the loss | 23 | **39** (10) | 15 | 0.1 | 6.5 | 16 |
+
+| In time | Everyday | Quotes | Programs | Others | Tariffs | The longest wait | The longest batch | … until shown |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before the loss | 77% | 83% | 13% | 34% | 21% | over 60 s | 9.8 s | 180 s or more |
+| After it | 65% | 67% | 0% | 25% | 19% | over 60 s | 45 s | |
+
+All 12 batches were committed, no row was lost, and 200 quotes equalled DuckDB's. Of 15,417 missing copies 32 were left after 170 s. 104 waits ran into the driver's limits.
+
+### What stands in the way
+
+1. **Circuits that do not fit.** A node built 378, gave up 43 and evicted 300, where the first run evicted 12. Even with no load, upkeep took a quarter to a half of the machines, and in the hour more than the answers did.
+   Sorted leaves made circuits larger and several times dearer to build, and a wanted one now displaces others. Refreshes have the same share, and only 11 ended. [That is the first thing to mend](bugs/circuits_that_do_not_fit_starve_refreshes.md).
+2. **A few holders fall far behind, and the gate does not see it.** Three machines were last in 48% of the statements, and took 16 to 900 times the median holder's time. Two of them have quick processors. Why is not known.
+   The gate prices by processor time and admits a statement whose every holder must answer, so people waited a minute where the door had refused them.
+3. **No machine code without AVX-512.** A scan took the median holder two to three times as long as in the first run. Two of our three batches of machines were such.
+4. **A lone program's tail is as long as it was,** 24 ms from the 90% to the last. Upkeep ran beside it, so the early hedges have had no fair trial.

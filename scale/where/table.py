@@ -10,9 +10,10 @@ from pathlib import Path
 
 import duckdb
 
+# A last line may be cut short.
 USAGE = """
 CREATE TABLE usage AS SELECT parse_path(filename)[-2] AS node, * EXCLUDE filename
-FROM read_csv($folder || '/*/usage.csv.gz', filename = true);
+FROM read_csv($folder || '/*/usage.csv.gz', filename = true, ignore_errors = true);
 """
 EVENTS = """
 CREATE TABLE logged AS
@@ -64,8 +65,9 @@ WITH windows AS (SELECT kind, min(first_s) AS first_s, max(last_s) AS last_s FRO
      totals AS (SELECT kind, node, max(COLUMNS(* EXCLUDE (kind, node, first_s, last_s))) - min(COLUMNS(* EXCLUDE (kind, node, first_s, last_s)))
                 FROM windows JOIN usage ON unix_s BETWEEN first_s AND last_s GROUP BY ALL),
      used AS (SELECT *, (user + nice + system + idle + iowait + irq + softirq + steal) / 100 AS percent FROM totals WHERE unix_s > 0)
-SELECT kind, avg(interactive / percent) AS interactive, avg(scan / percent) AS scan, avg(bulk / percent) AS bulk, avg(runtime / percent) AS runtime,
-       avg(100 - (idle + iowait + steal + interactive + scan + bulk + runtime) / percent) AS other, avg(iowait / percent) AS disk,
+SELECT kind, avg(interactive / percent) AS interactive, avg(scan / percent) AS scan, avg(upkeep / percent) AS upkeep,
+       avg(bulk / percent) AS bulk, avg(runtime / percent) AS runtime,
+       avg(100 - (idle + iowait + steal + interactive + scan + upkeep + bulk + runtime) / percent) AS other, avg(iowait / percent) AS disk,
        avg(steal / percent) AS stolen, avg(idle / percent) AS idle, min(idle / percent) AS "least idle", avg(runnable / percent) AS queued,
        avg(sent_kb / unix_s) AS "sent kB/s", max(sent_kb / unix_s) AS "most sent", avg(read_kb / unix_s) AS "read kB/s"
 FROM used GROUP BY 1 ORDER BY 1""",

@@ -13,7 +13,7 @@ from pathlib import Path
 EVERY_S = 0.25
 TICK_MS = 1000 // os.sysconf("SC_CLK_TCK")
 #: The scheduler's threads. The others move bytes, keep timers and wait for the disk.
-POOLS = ["interactive", "scan", "bulk"]
+POOLS = ["interactive", "scan", "upkeep", "bulk"]
 MACHINE = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 COLUMNS = [*MACHINE, *POOLS, "runtime", "runnable", "sent_kb", "read_kb", "written_kb", "resident_mb", "loop_us"]
 
