@@ -121,3 +121,29 @@ The aim is 300 and 40. What is still near 20 times or under:
 | `an_outlet_changes_division` | The `DISTINCT` count carries the sums. |
 
 A build's time is mostly that of new pages of memory: two thirds of it for the wide bill.
+
+## Against 0.5 again, and on two new businesses
+
+4a2a38dc and 09ef703e in turn, three times each, through the wire at five million rows. Sixteen captures ran side by side, each on a core of its own, so they shared the memory's bandwidth.
+The [two new businesses](unseen) were written by a model that had seen neither the code nor the other workloads. This was their first timing (seed 2711). One sells electricity, as one of `speed/` does, with other tables and queries.
+
+| Gain over DuckDB's rerun | 0.5 | 09ef703e | The aim |
+|---|--:|--:|--:|
+| **47 unseen scenarios:** the median | 19.8, 27.3, 19.4 | 59.1, 57.7, 78.3 | 300 |
+| … of first requests | 8.8, 9.2, 7.9 | 42.7, 42.8, 55.2 | 100 |
+| … the slowest tenth | 2.2, 2.2, 1.4 | 11.5, 9.4, 14.8 | 40 |
+| … the worst | 0.7, 0.9, 0.8 | 1.4, 1.1, 1.3 | 10 |
+| … the longest typical wait, ms | 1,163, 930, 1,294 | 145, 192, 210 | |
+| **102 known ones** (seed 2710): the median | 25.1, 23.9, 24.7 | 65.1, 60.2, 61.3 | |
+| … the slowest tenth | 4.1, 4.2, 4.4 | 10.7, 9.9, 9.4 | |
+| … those that miss their own aim | 90, 90, 91 | 87, 88, 86 | 0 |
+| … `slopes`, the median | 9.4, 8.7, 11.6 | 52, 50, 47 | |
+| … `cliffs` | 44, 58, 52 | 83, 92, 80 | |
+| … `platform` | 7.3, 7.6, 7.7 | 26, 26, 24 | |
+| … `larkspur` | 130, 142, 115 | **122, 108, 122** | |
+| … `tariffs` | 52, 54, 48 | **37, 42, 46** | |
+
+No answer was wrong, and a capture took 1.7 to 2.1 times its query. The gains carry over to work that nothing was tuned for. **But the two workloads of the operator's hour have not gained, and the tariffs have lost.**
+
+The slowest known scenarios change nearly every term: `a_wet_summer`, `bulkier_economy`, `touch_every_term` and `every_parameter`. Each is asked only five times, half a second apart, so some of that may be a circuit or level that is still being built.
+The median is held by [a cold request's fixed cost](a-cold-request.md): at 2 to 3 ms, a rerun of 260 ms allows about 100 times.
