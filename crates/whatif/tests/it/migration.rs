@@ -211,5 +211,10 @@ fn a_store_that_was_not_mounted_is_migrated_when_it_is() -> Result<()> {
     fs::rename(&away, &store)?;
     service.restart(0)?;
     await_answer(service, 0, "SELECT count(*) FROM whatif.unreadable", "0")?;
+    // The views' calls are recorded after the entries, and until then a reader is told to try again.
+    await_that(service, |service| {
+        let outcome = service.connect(0).and_then(|mut client| client.run("SELECT * FROM asked"));
+        !format!("{outcome:?}").contains("is still being migrated")
+    })?;
     check_whole(service)
 }
