@@ -291,4 +291,4 @@ No second reader has seen these.
 | `Star::is_patched` | It bounds the work of the run that circuits answered wholly, where it bounded that of one more, which might be a scan. |
 | `holders_follow_a_refresh…` | **Less strict:** it refreshes until one first scenario finds all circuits, where the very first had to. Stricter: those must be behind, which only one that has followed can be. |
 | `a_select_reads_sharded_rows…` | It had not failed, but could in the same way. It asks until circuits answer wholly. |
-| `a_store_that_was_not_mounted…` | It failed once: `whatif.unreadable` was empty, but a view still got `55000`, "still being migrated". **Less strict:** it now waits up to 120 s for that one refusal to end. Any other outcome ends the wait, and every answer is checked as before. |
+| `a_store_that_was_not_mounted…` | It failed once: `whatif.unreadable` was empty, but a view still got `55000`, "still being migrated". **Less strict:** it now waits up to 120 s for that one refusal to end. Any other error fails it, and every answer is checked as before. |

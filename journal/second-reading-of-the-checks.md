@@ -142,3 +142,14 @@ By a model that wrote none of the changes. It read the differences, and ran none
 | Five deleted scripts of `bugs/open` | Each has a test in its place. Those of the sort and of the percentile use other data than their scripts. | |
 
 Repaired since: the excuse in `functions.rs`, and the deleted test of a named key, which is now an open bug. The other repairs are still to be made.
+
+## Four later changes
+
+A model that wrote none of them read these, and ran nothing.
+
+| Check | As strict? | Repair |
+|---|---|---|
+| `a_store_that_was_not_mounted…` | The test was wrong: a late store's entries, captures and calls are migrated in separate commits. The first wait also swallowed one other error. | Made: it fails on any other error. |
+| `Star::is_patched`, `read_for` | Yes. | |
+| `a_select_reads_sharded_rows…` | **Slightly less.** | As below. |
+| `holders_follow_a_refresh…` | **No.** One success among many refreshes passes, so a following that mostly fails would too. The hedge is only inferred. | Not made: turn hedges off, or try again only after one was seen. |

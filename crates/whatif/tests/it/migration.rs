@@ -212,9 +212,11 @@ fn a_store_that_was_not_mounted_is_migrated_when_it_is() -> Result<()> {
     service.restart(0)?;
     await_answer(service, 0, "SELECT count(*) FROM whatif.unreadable", "0")?;
     // The views' calls are recorded after the entries, and until then a reader is told to try again.
-    await_that(service, |service| {
-        let outcome = service.connect(0).and_then(|mut client| client.run("SELECT * FROM asked"));
-        !format!("{outcome:?}").contains("is still being migrated")
-    })?;
+    let (mut client, began) = (service.connect(0)?, Instant::now());
+    while let Err(failure) = client.run("SELECT * FROM asked")? {
+        let is_passing = failure.code == "55000" && failure.message.ends_with("is still being migrated");
+        ensure!(is_passing && began.elapsed() < HAPPENS_WITHIN, "{failure:?}\n{}", service.log_tail());
+        sleep(Duration::from_millis(10));
+    }
     check_whole(service)
 }
