@@ -63,7 +63,7 @@ bugs: build test-tools
 	$(AS_ROOT) bugs/all --jobs $(BUG_JOBS) bugs/mended
 	$(AS_ROOT) bugs/all --jobs $$((2 * $(BUG_JOBS))) bugs/open
 
-# Times scenarios against DuckDB, and remakes the README's tables and plot. See docs/speed.md.
+# Times scenarios against DuckDB, and remakes the tables and the plot of docs/speed.md.
 speed: build $(SPEED_PYTHON)/requirements.txt
 	$(SPEED_PYTHON)/bin/python -B -m speed run --jobs $(JOBS)
 	$(SPEED_PYTHON)/bin/python -B -m speed render

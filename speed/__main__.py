@@ -1,4 +1,4 @@
-"""The timings behind docs/speed.md, the README's table and plot, and the journal's comparisons of commits."""
+"""The timings behind docs/speed.md, and the journal's comparisons of commits."""
 
 import argparse
 import csv
@@ -85,7 +85,7 @@ def main():
     command.add_argument("--results", type=Path, default=render.RESULTS)
     command.set_defaults(action=run)
 
-    command = commands.add_parser("render", help="remake README.md's table and plot, and docs/speed.md's tables")
+    command = commands.add_parser("render", help="remake the tables and the plot of docs/speed.md")
     command.set_defaults(action=lambda _: render.render())
 
     cluster = argparse.ArgumentParser(add_help=False, parents=[program])

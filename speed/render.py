@@ -1,4 +1,4 @@
-"""Turns the CSV files into the plot, and into the tables between the marks in README.md and docs/speed.md."""
+"""Turns the CSV files into the plot, and into the tables between the marks in docs/speed.md."""
 
 import csv
 import re
@@ -132,7 +132,7 @@ def replace(path, mark, text):
 
 def render():
     larkspur = read(RESULTS, "larkspur")
-    replace(ROOT / "README.md", "larkspur", scenario_table(larkspur, with_rivals=True))
+    replace(ROOT / "docs/speed.md", "larkspur", scenario_table(larkspur, with_rivals=True))
     plot(larkspur, ROOT / "docs/speed.png")
 
     costs = read(RESULTS, "larkspur-captures")
@@ -151,4 +151,4 @@ def render():
         "Worst": lambda name: f"{figure(min(map(speedup, others[name])))}×",
         "Slower than the rerun": lambda name: str(sum(speedup(row) < 1 for row in others[name])),
     }
-    replace(ROOT / "README.md", "others", table(overview, others))
+    replace(ROOT / "docs/speed.md", "others", table(overview, others))
