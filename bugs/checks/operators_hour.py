@@ -1,6 +1,7 @@
 """A minute of the operator's hour (`scale/hour`) on six small nodes, one of which loses power.
 
-Every quote that is judged must be DuckDB's, no request may go unanswered, and every batch must be shown. Further arguments go to the driver.
+Every quote that is judged must be DuckDB's, and a scenario of each kind its rerun's.
+No request may go unanswered, and every batch must be shown. Further arguments go to the driver.
 """
 import csv
 import glob
@@ -18,6 +19,7 @@ with Cluster(n=NODES) as cluster:
     subprocess.run([sys.executable, "-Bm", "scale.hour", "setup", addresses, *options, *sys.argv[1:]], check=True)
     threading.Timer(35, cluster.procs[1].kill).start()
     subprocess.run([sys.executable, "-Bm", "scale.hour", "run", addresses, *options, *sys.argv[1:]], check=True)
+    subprocess.run([sys.executable, "-Bm", "scale.hour", "rerun", addresses, *options, *sys.argv[1:]], check=True)
     files = glob.glob(f"{LAB}/hour/*.csv")
     subprocess.run([f"{WHATIF}-bench", "report", *files], check=True)
     subprocess.run(["head", *glob.glob(f"{LAB}/hour/*.errors")], check=True)

@@ -1,15 +1,17 @@
-"""Sends the operator's hour to a running cluster. Faults are not made from here: cut the power meanwhile.
+"""Sends the operator's hour to a running cluster. Faults are not made from here: `run` says which zone to cut off, and when.
 
     python -m scale.hour setup HOST:PORT,… --calls N
     python -m scale.hour alone HOST:PORT,… --calls N --out OUT
     python -m scale.hour run HOST:PORT,… --calls N --out OUT && whatif-bench report OUT/*.csv
+    python -m scale.hour rerun HOST:PORT,… --calls N --out OUT
 
-It signs in by psql's usual environment. Exits with 1 if a quote was wrong, or none could be judged.
+It signs in by psql's usual environment. `run` exits with 1 if a quote was wrong, or none could be judged, and `rerun` if a scenario was not shown to be right.
 """
 
 import argparse
 import asyncio
 import multiprocessing
+import pickle
 import sys
 import time
 from collections.abc import Callable, Coroutine
@@ -25,6 +27,7 @@ from .business import FOLLOWING, Business, named
 from .clients import Nodes
 from .feed import BATCH_EVERY_S, LAST_MARKER, batches, feed, marker_of, watch
 from .judge import judge, judged_rows
+from .rerun import rerun
 from .traffic import at_random, send
 
 THINKING_S = 10
@@ -33,11 +36,14 @@ BURST_EVERY_S = 30
 LEAD_S = 10
 SETUP_TIMEOUT_S = 120
 REFRESH_EVERY = "15 seconds"
+#: The part of the run in which a rack is lost.
+LOSS_BETWEEN = 0.3, 0.5
+PLANNED = "batches.pickle"
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("step", choices=["setup", "alone", "run"])
+    parser.add_argument("step", choices=["setup", "alone", "run", "rerun"])
     parser.add_argument("addresses", type=lambda text: text.split(","))
     parser.add_argument("--calls", type=int, required=True, help="how many the tables begin with")
     parser.add_argument("--without", nargs="*", default=[], help="captures of scale/tariffs.toml to leave out")
@@ -66,12 +72,15 @@ def run(business: Business, connection: psycopg.Connection, args: argparse.Names
     rng, nodes = Random(args.seed), Nodes(args.addresses)
     args.out.mkdir(parents=True, exist_ok=True)
     rows, first = judged_rows(connection), marker_of(connection.execute(LAST_MARKER).fetchall()[0][0]) + 1
+    zones = sorted({str(zone) for zone, in connection.execute("SELECT zone FROM whatif.nodes WHERE voter")})
     connection.close()
     planned = batches(business, rng, first, list(range(0, args.seconds, BATCH_EVERY_S)), args.calls_a_minute)
     start = time.time() + LEAD_S
     for batch in planned:
         batch.due += start
-    print(f"seed {args.seed}, from {time.strftime('%T', time.gmtime(start))}", flush=True)
+    chance = Random(f"loss {args.seed}")
+    loss = f"cut off zone {chance.choice(zones)} at {start + args.seconds * chance.uniform(*LOSS_BETWEEN):.0f}"
+    print(f"seed {args.seed}, from {time.strftime('%T', time.gmtime(start))}; for a loss, {loss}", flush=True)
 
     bursts = list(range(BURST_EVERY_S // 2, args.seconds, BURST_EVERY_S)) * args.burst
     people = [*at_random(rng, args.analysts / THINKING_S, args.seconds), *bursts]
@@ -92,6 +101,7 @@ def run(business: Business, connection: psycopg.Connection, args: argparse.Names
     for process in processes:
         process.join()
 
+    (args.out / PLANNED).write_bytes(pickle.dumps(planned))
     judged, wrong = judge(rows, planned, args.out, rng)
     print(*wrong, f"{judged} quotes were held to DuckDB, and {len(wrong)} were wrong.", sep="\n")
     return judged > 0 and not wrong and not any(process.exitcode for process in processes)
@@ -109,6 +119,8 @@ def main() -> None:
             setup(business, connection)
         elif args.step == "alone":
             alone(business, connection, Random(args.seed), args.out)
+        elif args.step == "rerun":
+            sys.exit(not rerun(business, connection, pickle.loads((args.out / PLANNED).read_bytes()), args.out))
         elif not run(business, connection, args):
             sys.exit(1)
 

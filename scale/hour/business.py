@@ -34,6 +34,8 @@ class Request:
     sql: str
     #: The customer and the plan, if it is a quote.
     quote: tuple[int, int] | None = None
+    #: The capture and the statements, if it asks for all of a capture's rows.
+    scenario: tuple[str, list[str]] | None = None
 
 
 Draw = Callable[[Random], Request]
@@ -82,17 +84,26 @@ class Business:
         heavy = "every_term" if scenario.name == "touch_every_term" else "others"
         own_group = group or ("everyday" if scenario.speedup == EVERYDAY_SPEEDUP else heavy)
         name = f"{family}.{scenario.name}"
-        return lambda rng: Request(name, own_group, capture.what_if(scenario.draw(rng, self.sizes)))
+
+        def draw(rng: Random) -> Request:
+            statements = scenario.draw(rng, self.sizes)
+            return Request(name, own_group, capture.what_if(statements), scenario=(capture.name, statements))
+
+        return draw
 
     def setup(self) -> list[tuple[str, str]]:
         """The statements that fill an empty cluster, each with a label."""
-        steps = [(f"user {user}", f"CREATE ROLE {user} IN ROLE pg_read_all_data") for user in USERS]
+        users = [(f"user {user}", f"CREATE ROLE {user} IN ROLE pg_read_all_data") for user in USERS]
+        return users + self.tables() + [(f"capture {capture.name}", capture.create()) for capture in self.captures]
+
+    def tables(self) -> list[tuple[str, str]]:
+        steps = []
         for table in self._tables:
             name, key = table["name"], table.get("distributed_by")
             distribution = f"BY ({key})" if key else "REPLICATED"
             steps.append((f"create {name}", f"CREATE TABLE {name} ({table['columns']}) DISTRIBUTED {distribution}"))
             steps.append((f"fill {name}", table["rows"].format(**self.sizes)))
-        return steps + [(f"capture {capture.name}", capture.create()) for capture in self.captures]
+        return steps
 
     def kinds(self) -> list[Draw]:
         return [*self._draws, self.quote, self.program]
@@ -111,8 +122,9 @@ class Business:
 
     def program(self, rng: Random) -> Request:
         changes = f"rate = rate * {rng.uniform(0.8, 1.2):.4f}, monthly_fee = monthly_fee + {rng.uniform(0.01, 2):.2f}"
-        sql = f"WHAT IF (UPDATE plans SET {changes}) SELECT * FROM invoices"
-        return Request("invoices.every_bill", "programs", sql)
+        update = f"UPDATE plans SET {changes}"
+        sql = f"WHAT IF ({update}) SELECT * FROM invoices"
+        return Request("invoices.every_bill", "programs", sql, scenario=("invoices", [update]))
 
 
 def always(request: Request) -> Draw:

@@ -5,6 +5,7 @@ which batch it has reached.
 """
 
 import asyncio
+import csv
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -54,6 +55,20 @@ class Batch:
                     await copy.write_row(call)
             for statement in self.statements:
                 await connection.execute(statement)
+
+
+class Versions:
+    """When a capture was seen to show each batch."""
+
+    def __init__(self, out: Path, capture: str, planned: list[Batch]) -> None:
+        with (out / "freshness.csv").open() as file:
+            looks = [look for look in csv.DictReader(file) if look["class"] == f"{capture}.shown" and not look["miss"]]
+        self._shown_at = [float(look["due_unix_s"]) + float(look["wait_ms"]) / 1e3 for look in looks]
+        self._dues = [batch.due for batch in planned]
+
+    def between(self, sent: float, answered: float) -> range:
+        """How many batches an answer may reflect: all that had been shown, and none that was not yet due."""
+        return range(sum(at < sent for at in self._shown_at), sum(due < answered for due in self._dues) + 1)
 
 
 def batches(business: Business, rng: Random, first: int, dues: list[float], calls_a_minute: int) -> list[Batch]:

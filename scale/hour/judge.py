@@ -3,7 +3,6 @@
 A quote must equal DuckDB's after some batch: none before the last that the capture had shown, and none not yet due.
 """
 
-import csv
 import json
 from decimal import Decimal
 from pathlib import Path
@@ -16,7 +15,7 @@ import psycopg
 from speed.workload import read_toml
 
 from .business import BILLS_QUERY, move
-from .feed import Batch
+from .feed import Batch, Versions
 from .traffic import JUDGED_CUSTOMERS
 
 JUDGED_MAX = 200
@@ -35,9 +34,7 @@ def judged_rows(connection: psycopg.Connection) -> dict[str, bytes]:
 
 def judge(rows: dict[str, bytes], planned: list[Batch], out: Path, rng: Random) -> tuple[int, list[str]]:
     """How many quotes were judged, and those that were wrong. The slowest half are among them."""
-    with (out / "freshness.csv").open() as file:
-        looks = [look for look in csv.DictReader(file) if look["class"] == "bills.shown" and not look["miss"]]
-    shown_at = [float(look["due_unix_s"]) + float(look["wait_ms"]) / 1e3 for look in looks]
+    versions = Versions(out, "bills", planned)
     answers = sorted(map(json.loads, (out / "quotes.answers").read_text().splitlines()), key=lambda it: it[0] - it[1])
     slowest, others = answers[:JUDGED_MAX // 2], answers[JUDGED_MAX // 2:]
     unproven = slowest + rng.sample(others, min(len(others), JUDGED_MAX // 2))
@@ -50,7 +47,7 @@ def judge(rows: dict[str, bytes], planned: list[Batch], out: Path, rng: Random) 
             load(database, table["name"], rows[table["name"]])
 
     def holds(applied: int, sent: float, answered: float, customer: int, plan: int, bills: list[list[str]]) -> bool:
-        if not sum(at < sent for at in shown_at) <= applied <= sum(batch.due < answered for batch in planned):
+        if applied not in versions.between(sent, answered):
             return False
         database.begin().execute(move(customer, plan))
         query = f"SELECT month::text, bill FROM ({BILLS_QUERY}) WHERE customer_id = {customer}"

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from itertools import takewhile
 from pathlib import Path
 from random import Random
-from typing import TextIO
+from typing import Any, TextIO
 
 import psycopg
 
@@ -21,6 +21,14 @@ REQUEST_TIMEOUT_S = 60
 #: The answers about customers below this number are kept, for the judge.
 JUDGED_CUSTOMERS = 40
 SIGN_INS_AT_ONCE = 16
+#: So often an answer of each kind is kept, for the rerun.
+SAMPLE_EVERY_S = 15
+
+Rows = list[list[str]]
+
+
+def as_texts(rows: list[tuple[Any, ...]]) -> Rows:
+    return sorted([str(cell) for cell in row] for row in rows)
 
 
 @contextmanager
@@ -47,7 +55,12 @@ def at_random(rng: Random, a_second: float, seconds: float) -> list[float]:
 
 
 async def send(nodes: Nodes, draw: Draw, rng: Random, dues: list[float], connections: int, out: Path) -> None:
-    """Writes `out` with the suffixes .csv for the waits, .errors, and .answers for the judge. Its name is the user's."""
+    """Writes `out` with the suffixes .csv for the waits, .errors, .answers for the judge and .samples for the rerun.
+
+    Its name is the user's.
+    """
+    sampled_at: dict[str, float] = {}
+    lags = [0.0]
     idle = deque(Client(nodes, out.name) for _ in range(connections))
     for first in range(0, connections, SIGN_INS_AT_ONCE):
         await asyncio.gather(*(client.execute("SELECT 1") for client in list(idle)[first:first + SIGN_INS_AT_ONCE]))
@@ -64,15 +77,23 @@ async def send(nodes: Nodes, draw: Draw, rng: Random, dues: list[float], connect
         note_wait(waits, due, request.name, request.group, miss, client)
         if answer and request.quote and request.quote[0] < JUDGED_CUSTOMERS:
             print(json.dumps([due, time.time(), *request.quote, await answer.fetchall()], default=str), file=answers)
+        if answer and request.scenario and due > sampled_at.get(request.name, 0) + SAMPLE_EVERY_S:
+            sampled_at[request.name] = due
+            print(json.dumps([request.name, *request.scenario, due, time.time(), as_texts(await answer.fetchall())]), file=samples)
         idle.append(client)
 
     with (
         waits_file(out.with_suffix(".csv")) as waits,
         out.with_suffix(".errors").open("w", buffering=1) as errors,
         out.with_suffix(".answers").open("w", buffering=1) as answers,
+        out.with_suffix(".samples").open("w", buffering=1) as samples,
     ):
         async with asyncio.TaskGroup() as asking:
             for due in sorted(dues):
                 request = draw(rng)
                 await asyncio.sleep(due - time.time())
+                lags.append(time.time() - due)
                 asking.create_task(ask(due, request))
+    lags.sort()
+    print(f"{out.name}: the driver was behind its schedule by {lags[len(lags) * 99 // 100] * 1e3:.1f} ms at the p99, "
+          f"and {lags[-1] * 1e3:.0f} at most", flush=True)
