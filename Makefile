@@ -13,7 +13,7 @@ REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requiremen
 CLIENT_REQUIREMENTS := $(foreach name,drivers dbt lakes superset,target/$(name)/requirements.txt)
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build dist demo quick test unit-tests outside-tests superset promises bugs speed lint build-tools test-tools
+.PHONY: build dist demo quick test unit-tests outside-tests superset seaweedfs promises bugs speed lint build-tools test-tools
 
 build: build-tools
 	@scripts/install etcd
@@ -50,6 +50,12 @@ outside-tests:
 # Superset takes minutes to install, so `test` leaves it out.
 superset: build-tools target/superset/requirements.txt
 	cargo test --locked --workspace --test it -- --ignored clients::superset
+
+# Follows a table through a real Iceberg REST catalog. It needs SeaweedFS's `weed`, 4.18 or later, which Debian lacks.
+WEED := weed
+seaweedfs: build target/lakes/requirements.txt
+	@scripts/install faults
+	$(AS_ROOT) env CLIENTS=lakes bugs/run crates/whatif/tests/clients/lakes/with_seaweedfs.py "$$(command -v $(WEED))"
 
 # Breaks a cluster under load, and holds it to its promises. See docs/promises.md for longer runs.
 promises: build test-tools

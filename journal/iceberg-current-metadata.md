@@ -8,7 +8,7 @@
 | Option | Why not, or why |
 |---|---|
 | Take the latest by `last-updated-ms`, or follow `metadata-log` | It mends the move alone. A failed commit is the latest, and has a sound log. |
-| Ask the catalog | It is the only whole answer, and a feature: a client and credentials for each kind of catalog. |
+| Ask the catalog | It is the only whole answer, and a feature: a client and credentials for each kind of catalog. It came [later](iceberg-rest-catalog.md), for REST. |
 | Read only a named file | Right, but a Hadoop table's folder proves its commits, and schedules could follow no table. |
 | **Read what is named or proved, and guess only when asked** | No default gives a wrong answer. The request is in the location, so it needs no stored field. |
 

@@ -124,7 +124,8 @@ mod tests {
         fs::write(&first_name, COMMIT).unwrap();
         fs::hard_link(&first_name, root.join(format!("_delta_log/{:020}.json", 0))).unwrap();
         let lakes = Lakes::new(Stores::new(vec![root.into()], Default::default()), usize::MAX);
-        let location = Location { stored_as: language::StoredAs::Delta, path: root.to_str().unwrap().into() };
+        let location =
+            Location { stored_as: language::StoredAs::Delta, path: root.to_str().unwrap().into(), in_catalog: None };
         let turn = lakes.note_use(&location, None).lock_owned().await;
         let writer = async {
             // The paused clock moves only once the reader has listed the log, and waits for its turn.

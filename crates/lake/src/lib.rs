@@ -16,6 +16,7 @@
 //! | To learn how | Read |
 //! |---|---|
 //! | a format becomes a snapshot, and a node remembers it | `formats`, `lakes` |
+//! | an Iceberg table's catalog is asked | `rest_catalog` |
 //! | a file's columns are matched to the table's | `columns` |
 //! | files are dealt to shards, and read | `stripes`, `scan` |
 //! | the planners get their statistics | `statistics` |
@@ -28,6 +29,7 @@ mod lakes;
 mod names;
 mod nested;
 mod parquet_file;
+mod rest_catalog;
 mod scan;
 mod shape;
 mod snapshot;

@@ -65,8 +65,8 @@ pub enum Alteration {
     },
     /// `REFRESH COLUMNS`, by which an external table takes those that its lake has now.
     RefreshColumns,
-    /// `SET LOCATION`, by which an external table is looked for elsewhere.
-    SetLocation(String),
+    /// `SET LOCATION` or `SET CATALOG`, by which an external table is looked for elsewhere.
+    SetLocation(crate::Whereabouts),
     AddColumn {
         column: TableColumn,
         if_not_exists: bool,
@@ -183,7 +183,7 @@ impl AlterTable {
     pub fn locations(&self) -> impl Iterator<Item = &str> {
         self.alterations
             .iter()
-            .filter_map(|it| if let Alteration::SetLocation(path) = it { Some(&**path) } else { None })
+            .filter_map(|it| if let Alteration::SetLocation(to) = it { Some(&*to.path) } else { None })
     }
 }
 

@@ -8,14 +8,30 @@ use serde::{Deserialize, Serialize};
 use crate::alteration::Storage;
 use crate::{Layout, Name, Table};
 
-/// `CREATE EXTERNAL TABLE [IF NOT EXISTS] name STORED AS format LOCATION 'path' [DISTRIBUTED …]`
+/// `CREATE EXTERNAL TABLE [IF NOT EXISTS] name STORED AS format whereabouts [DISTRIBUTED …]`
 #[derive(Clone, Debug)]
 pub struct CreateExternalTable {
     pub name: Name,
     pub if_not_exists: bool,
     pub stored_as: StoredAs,
-    pub location: String,
+    pub location: Whereabouts,
     pub(crate) storage: Storage,
+}
+
+/// `LOCATION 'path'`, or `CATALOG 'address' TABLE 'namespace.name' [WAREHOUSE '…']`
+#[derive(Clone, Debug)]
+pub struct Whereabouts {
+    /// Of the files, or else the catalog's address.
+    pub path: String,
+    pub in_catalog: Option<CatalogTable>,
+}
+
+/// What an Iceberg REST catalog knows a table by.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CatalogTable {
+    /// With its namespace.
+    pub name: String,
+    pub warehouse: Option<String>,
 }
 
 /// The format of a table in a lake.

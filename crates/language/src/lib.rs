@@ -41,7 +41,7 @@ pub use bind::{
 };
 pub use constraint::{CheckText, DropIndex, KeyKind, ReferenceOptions, WrittenConstraint, WrittenRule};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
-pub use external::{CreateExternalTable, StoredAs};
+pub use external::{CatalogTable, CreateExternalTable, StoredAs, Whereabouts};
 pub use function::{
     CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, function_name, is_built_in,
     without_definitions,

@@ -284,7 +284,7 @@ fn loggable(statement: &Statement) -> String {
         Command::CopyFrom(copy) if copy.path.as_ref().is_some_and(|path| could_hold_secret(path)) => {
             format!("COPY {} FROM (withheld)", copy.table.text)
         }
-        Command::CreateExternalTable(create) if could_hold_secret(&create.location) => {
+        Command::CreateExternalTable(create) if could_hold_secret(&create.location.path) => {
             format!("CREATE EXTERNAL TABLE {} (withheld)", create.name.text)
         }
         Command::AlterTable(alter) if alter.locations().any(could_hold_secret) => {

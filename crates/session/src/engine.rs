@@ -33,6 +33,8 @@ pub struct Options {
     pub backup_folders: Vec<PathBuf>,
     /// The endpoint and credentials for `s3://`. By default those in the usual `AWS_…` environment variables.
     pub s3: AmazonS3Builder,
+    /// The file that has the credentials for Iceberg's REST catalogs.
+    pub iceberg_credentials: Option<PathBuf>,
     /// What the node should stay under. Queries' operators, results in transit, open terms and loads each get a share.
     pub memory_bytes: usize,
     pub generators: Vec<Arc<dyn Generator>>,
@@ -48,6 +50,7 @@ impl Options {
             export_folders: vec![],
             backup_folders: vec![],
             s3,
+            iceberg_credentials: None,
             memory_bytes,
             generators: vec![],
         }
@@ -55,8 +58,12 @@ impl Options {
 
     /// What a migration needs on a node with these options.
     pub fn for_migration(&self) -> migrate::Means {
-        let stores = lake::files::Stores::new(self.import_folders.clone(), self.s3.clone());
-        migrate::Means { describer: crate::committed_columns, stores: Arc::new(stores) }
+        migrate::Means { describer: crate::committed_columns, stores: Arc::new(self.stores()) }
+    }
+
+    fn stores(&self) -> lake::files::Stores {
+        lake::files::Stores::new(self.import_folders.clone(), self.s3.clone())
+            .with_iceberg_credentials(self.iceberg_credentials.clone())
     }
 }
 
@@ -87,9 +94,10 @@ pub struct Engine {
 impl Engine {
     /// Starts to serve other nodes' requests. To be called in the Tokio runtime that runs the network.
     pub fn open(cluster: Cluster, options: Options) -> Result<Engine> {
-        let Options { scratch, import_folders, export_folders, backup_folders, s3, memory_bytes, generators } = options;
+        let stores = options.stores();
+        let Options { scratch, export_folders, backup_folders, memory_bytes, generators, .. } = options;
         let cores = (memory_bytes / MIN_BYTES_PER_CORE).clamp(1, machine_cores());
-        let node = Arc::new(Node::new(cores, memory_bytes, &scratch, lake::files::Stores::new(import_folders, s3))?);
+        let node = Arc::new(Node::new(cores, memory_bytes, &scratch, stores)?);
         scheduler::add_caches(Arc::downgrade(&node) as _);
         let dataflow = Dataflow {
             cluster,

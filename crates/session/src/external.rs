@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use exact::{Code, Error, Result};
 use lake::{Columns, Location, Reading};
-use language::{Alteration, Command, CopyFrom, CreateExternalTable, Insert, Table};
+use language::{Alteration, Command, CopyFrom, CreateExternalTable, Insert, Table, Whereabouts};
 use statement::{Call, Scope};
 use tables::{Entry, External, Kind};
 
@@ -15,7 +15,7 @@ use crate::outcome::Outcome;
 /// The lake is read at once, so that a table which cannot be read is refused now.
 pub(crate) async fn create(call: &Call, create: &CreateExternalTable) -> Result<Outcome> {
     if let Some(annotations) = claim_name(call, Kind::Table, &create.name.text, create.if_not_exists).await? {
-        let location = Location { stored_as: create.stored_as, path: create.location.clone() };
+        let location = Location::new(create.stored_as, &create.location)?;
         let reading = call.transaction.lake_at(&call.dataflow.node.lakes, &location).await?;
         let table = table_of(call, &create.name.text, &reading.snapshot.columns, &reading)?;
         let layout = create.layout_of(&table)?.unwrap_or(language::Layout::Randomly);
@@ -47,7 +47,7 @@ pub(crate) async fn alter(call: &Call, mut entry: Entry, alterations: &[Alterati
         match alteration {
             Alteration::Rename { to, .. } => entry = rename(call, entry, to).await?,
             Alteration::RefreshColumns => entry = refresh_columns(call, entry).await?,
-            Alteration::SetLocation(path) => entry = set_location(call, entry, path).await?,
+            Alteration::SetLocation(to) => entry = set_location(call, entry, to).await?,
             _ => entry.expect_writable()?,
         }
     }
@@ -60,8 +60,8 @@ fn as_external(entry: &Entry) -> Result<&External> {
 }
 
 /// The table keeps its columns, and all that depends on it. The old location is not read, since it may be gone or refused.
-async fn set_location(call: &Call, old: Entry, path: &str) -> Result<Entry> {
-    let location = Location { path: path.to_owned(), ..as_external(&old)?.location.clone() };
+async fn set_location(call: &Call, old: Entry, to: &Whereabouts) -> Result<Entry> {
+    let location = Location::new(as_external(&old)?.location.stored_as, to)?;
     let reading = call.transaction.lake_at(&call.dataflow.node.lakes, &location).await?;
     reading.check_types(Some(&as_external(&old)?.columns))?;
     call.tell_of_caveat(&old, &reading);

@@ -292,7 +292,7 @@ impl<'a> Views<'a> {
                 let is_owner = self.user.check_may_remove(&entry, Kind::Table).is_ok();
                 row.push(Value::Bool(listing.is_pending(&table.name).await?));
                 row.push(text(&external.location.stored_as.to_string().to_lowercase()));
-                row.push(if is_owner { text(&external.location.path) } else { Value::Null });
+                row.push(if is_owner { text(&external.location.shown()) } else { Value::Null });
                 rows.push(row);
                 continue;
             }

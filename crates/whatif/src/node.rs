@@ -55,6 +55,11 @@ pub struct NodeFlags {
     // mount, and not to S3. It is no gain in speed. See journal/backups.md.
     #[arg(long = "backup-folder", value_name = "DIR")]
     pub backup_folders: Vec<PathBuf>,
+    /// A JSON file with the credentials for Iceberg REST catalogs, by their addresses
+    // Off, so that no catalog is sent any. Give it when one asks for them. It is no gain in speed. See
+    // journal/iceberg-rest-catalog.md.
+    #[arg(long, value_name = "FILE")]
+    pub iceberg_credentials: Option<PathBuf>,
     /// A zoneinfo folder, such as /usr/share/zoneinfo. Its rules hold if they are later than those that are built in
     // Off, so that a package update on one machine changes no answer. Give it when clocks are to change before you can
     // upgrade the program. It is no gain in speed. See journal/time-zones.md.
@@ -200,6 +205,7 @@ fn engine_options(flags: &NodeFlags, larkspur: Larkspur) -> session::Options {
         import_folders: flags.import_folders.clone(),
         export_folders: flags.export_folders.clone(),
         backup_folders: flags.backup_folders.clone(),
+        iceberg_credentials: flags.iceberg_credentials.clone(),
         memory_bytes: flags.memory_mib.map_or(defaults.memory_bytes, |mib| mib << 20),
         generators: vec![Arc::new(larkspur)],
         ..defaults

@@ -11,7 +11,7 @@ use exact::{Error, Result};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredentialProvider};
 use object_store::buffered::BufWriter;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
@@ -36,14 +36,29 @@ const MAX_PAUSE: Duration = Duration::from_secs(5);
 
 /// A node's clients, by the names of their buckets. Each keeps its connections and its credentials.
 #[derive(Default)]
-pub(crate) struct Buckets(Mutex<HashMap<String, AmazonS3>>);
+pub(crate) struct Buckets {
+    clients: Mutex<HashMap<String, AmazonS3>>,
+    credentials: OnceLock<AwsCredentialProvider>,
+}
+
+impl Buckets {
+    pub(super) fn credentials(&self, s3: &AmazonS3Builder) -> Result<AwsCredentialProvider> {
+        if let Some(known) = self.credentials.get() {
+            return Ok(known.clone());
+        }
+        // The library looks for them only on behalf of a client.
+        let unused = s3.clone().with_bucket_name("unused").with_s3_express(false).with_http_connector(StrictConnector);
+        let found = unused.build().map_err(unreadable)?.credentials().clone();
+        Ok(self.credentials.get_or_init(|| found).clone())
+    }
+}
 
 #[derive(Clone)]
 pub struct Bucket(AmazonS3);
 
 impl Bucket {
     pub fn new(stores: &Stores, name: &str) -> Result<Bucket> {
-        let mut clients = stores.buckets.0.lock();
+        let mut clients = stores.buckets.clients.lock();
         if let Some(client) = clients.get(name) {
             return Ok(Bucket(client.clone()));
         }

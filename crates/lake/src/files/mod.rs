@@ -21,7 +21,7 @@ use bytes::Bytes;
 use exact::{Code, Error, Result};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AwsCredentialProvider};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -32,6 +32,7 @@ use self::paths::Glob;
 pub use self::paths::{folder_value, folder_values};
 pub(crate) use self::selection::MAX_FILES;
 pub use self::selection::is_never_empty;
+use crate::rest_catalog::Catalogs;
 
 /// A file cannot be had, or is not the one that was listed.
 pub const NO_SUCH_FILE: Code = Code::new(b"58P01");
@@ -42,6 +43,7 @@ pub struct Stores {
     import_folders: Vec<PathBuf>,
     s3: AmazonS3Builder,
     buckets: Buckets,
+    pub(crate) catalogs: Catalogs,
 }
 
 /// A file, as it was when it was listed.
@@ -135,7 +137,17 @@ pub(crate) struct Listing {
 impl Stores {
     /// Local files may be read only under these folders. `s3` has the endpoint and the credentials.
     pub fn new(import_folders: Vec<PathBuf>, s3: AmazonS3Builder) -> Stores {
-        Stores { import_folders, s3, buckets: Buckets::default() }
+        Stores { import_folders, s3, ..Stores::default() }
+    }
+
+    /// The same, with the file that says how to sign in to Iceberg's REST catalogs.
+    pub fn with_iceberg_credentials(self, file: Option<PathBuf>) -> Stores {
+        Stores { catalogs: Catalogs::new(file), ..self }
+    }
+
+    /// What finds and renews the node's credentials for AWS.
+    pub(crate) fn aws_credentials(&self) -> Result<AwsCredentialProvider> {
+        self.buckets.credentials(&self.s3)
     }
 
     /// One file, or those that are under a folder or match a pattern, by name. Also gives the notices that are due.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use exact::{Code, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use language::StoredAs;
+use language::{CatalogTable, StoredAs, Whereabouts, string_literal};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::folder::Outlines;
@@ -21,14 +21,33 @@ use crate::snapshot::{DataFile, Snapshot};
 /// How many manifests or footers are read at once.
 const READ_AT_ONCE: usize = 32;
 
-/// `STORED AS … LOCATION '…'`. It holds no credentials: each node has its own.
+/// `STORED AS …`, with a `LOCATION` or a `CATALOG`. It holds no credentials: each node has its own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Location {
     pub stored_as: StoredAs,
+    /// Of the files, or else the catalog's address.
     pub path: String,
+    pub in_catalog: Option<CatalogTable>,
 }
 
 impl Location {
+    /// The one that a statement gives.
+    pub fn new(stored_as: StoredAs, Whereabouts { path, in_catalog }: &Whereabouts) -> Result<Location> {
+        if in_catalog.is_some() && stored_as != StoredAs::Iceberg {
+            return Err(
+                Error::unsupported(format_args!("a {stored_as} table in a catalog")).with_hint("Give its LOCATION.")
+            );
+        }
+        Ok(Location { stored_as, path: path.clone(), in_catalog: in_catalog.clone() })
+    }
+
+    /// Its path, or the clause that names it in its catalog.
+    pub fn shown(&self) -> String {
+        let Some(CatalogTable { name, warehouse }) = &self.in_catalog else { return self.path.clone() };
+        let warehouse = String::from_iter(warehouse.iter().map(|it| format!(" WAREHOUSE {}", string_literal(it))));
+        format!("CATALOG {} TABLE {}{warehouse}", string_literal(&self.path), string_literal(name))
+    }
+
     /// The error for a table that we would read wrongly.
     fn refusal(&self, reason: impl Display) -> Error {
         Error::new(Code::UNSUPPORTED, format!("{self} cannot be read: {reason}"))
@@ -54,7 +73,10 @@ impl Location {
 
 impl Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "the {} table at \"{}\"", self.stored_as, self.path)
+        match &self.in_catalog {
+            None => write!(f, "the {} table at \"{}\"", self.stored_as, self.path),
+            Some(table) => write!(f, "the table \"{}\" of the Iceberg catalog at \"{}\"", table.name, self.path),
+        }
     }
 }
 
@@ -116,7 +138,7 @@ impl State {
         let (fingerprint, caveat) = (self.fingerprint(), self.caveat());
         let Contents { columns, files, notices, outlines, folder_columns, mixed } = match self {
             State::Folder(state) => state.read(stores, location, earlier).await?,
-            State::Iceberg(state) => state.read(stores, location).await?,
+            State::Iceberg(state) => state.read(stores).await?,
             State::Delta(state) => state.read(stores, location, earlier).await?,
         };
         if columns.all.is_empty() {

@@ -31,7 +31,9 @@ impl Reader<'_> {
         if self.words(&["refresh", "columns"]) {
             return Ok(vec![Alteration::RefreshColumns]);
         } else if self.words(&["set", "location"]) {
-            return Ok(vec![Alteration::SetLocation(self.string()?)]);
+            return Ok(vec![Alteration::SetLocation(self.at_path()?)]);
+        } else if self.words(&["set", "catalog"]) {
+            return Ok(vec![Alteration::SetLocation(self.in_catalog()?)]);
         }
         let position = self.position();
         let Some(verb) = self.one_of(&["add", "drop", "rename", "alter"]) else {

@@ -12,8 +12,8 @@ use super::Reader;
 use super::constraint::Constraints;
 use crate::alteration::Storage;
 use crate::{
-    Command, CreateExternalTable, CreateTable, CreateTableAs, Layout, Like, Name, Select, StoredAs, Table, TableColumn,
-    bind,
+    CatalogTable, Command, CreateExternalTable, CreateTable, CreateTableAs, Layout, Like, Name, Select, StoredAs,
+    Table, TableColumn, Whereabouts, bind,
 };
 
 impl Reader<'_> {
@@ -97,8 +97,11 @@ impl Reader<'_> {
             Some(_) => StoredAs::Delta,
             None => return Err(self.unexpected("parquet, iceberg or delta")),
         };
-        self.expect_word("location")?;
-        let location = self.string()?;
+        let location = match self.one_of(&["location", "catalog"]) {
+            Some("location") => self.at_path()?,
+            Some(_) => self.in_catalog()?,
+            None => return Err(self.unexpected("LOCATION or CATALOG")),
+        };
         let position = self.position();
         let storage = self.storage(Storage::default())?;
         if storage.partition_by.is_some() {
@@ -106,6 +109,20 @@ impl Reader<'_> {
             return Err(Error::unsupported("PARTITION BY on an external table").with_hint(hint).at(position));
         }
         Ok(CreateExternalTable { name, if_not_exists, stored_as, location, storage })
+    }
+
+    /// What follows `LOCATION`.
+    pub(super) fn at_path(&mut self) -> Result<Whereabouts> {
+        Ok(Whereabouts { path: self.string()?, in_catalog: None })
+    }
+
+    /// What follows `CATALOG`.
+    pub(super) fn in_catalog(&mut self) -> Result<Whereabouts> {
+        let path = self.string()?;
+        self.expect_word("table")?;
+        let name = self.string()?;
+        let warehouse = self.word("warehouse").then(|| self.string()).transpose()?;
+        Ok(Whereabouts { path, in_catalog: Some(CatalogTable { name, warehouse }) })
     }
 
     pub(super) fn storage(&mut self, mut storage: Storage) -> Result<Storage> {

@@ -14,6 +14,7 @@ fn run(nodes: usize, tests: &[&str]) {
     std::fs::create_dir(&folder).unwrap();
     let (port, _reserved) = bench::reserve_ports(1).unwrap();
     let endpoint = format!("http://127.0.0.1:{port}");
+    let credentials = service.folder().join("iceberg-credentials.json");
     let environment = [
         ("AWS_ENDPOINT_URL", endpoint.as_str()),
         ("AWS_ALLOW_HTTP", "true"),
@@ -22,11 +23,13 @@ fn run(nodes: usize, tests: &[&str]) {
         ("AWS_SECRET_ACCESS_KEY", "test"),
         ("AWS_EC2_METADATA_DISABLED", "true"),
         ("LAKE_FOLDER", folder.to_str().unwrap()),
+        ("ICEBERG_CREDENTIALS", credentials.to_str().unwrap()),
     ];
     for node in 0..nodes {
         for flag in ["--import-folder", "--backup-folder"] {
             service.set_flag(node, flag, folder.to_str().unwrap());
         }
+        service.set_flag(node, "--iceberg-credentials", credentials.to_str().unwrap());
         service.restart_with(node, &environment).unwrap();
         await_health(&service, node).unwrap();
     }
@@ -54,6 +57,16 @@ fn what_is_peculiar_to_a_format_is_honoured_or_refused() {
 #[test]
 fn only_iceberg_metadata_that_is_named_or_proved_is_read_unasked() {
     run(1, &["test_current_metadata"]);
+}
+
+#[test]
+fn a_rest_catalog_is_asked_with_only_its_own_credentials() {
+    run(1, &["test_rest_catalog.Asking"]);
+}
+
+#[test]
+fn a_schedule_follows_a_rest_catalog_on_a_cluster() {
+    run(3, &["test_rest_catalog.Following"]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Which file is a table's current metadata. No catalog is asked, so only what is named or proved is read unasked.
+//! Which file is a table's current metadata. Unless its catalog is asked, only what is named or proved is read unasked.
 //!
 //! | `LOCATION` | The file |
 //! |---|---|
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use exact::{Error, Result};
 use iceberg::spec::TableMetadata;
-use language::string_literal;
+use language::{StoredAs, string_literal};
 
 use super::manifests::object_at;
 use super::{Fields, decoded, metadata_in};
@@ -58,6 +58,19 @@ pub(super) async fn find(stores: &Stores, location: &Location) -> Result<(Metada
     } else {
         Ok((search.latest_in(&child(root, "metadata"), false).await?, None))
     }
+}
+
+/// The file at the path which a catalog has given, and the `LOCATION` that would name it.
+pub(super) async fn named_by_catalog(stores: &Stores, path: &str) -> Result<(Location, Metadata)> {
+    let at = |path: String| Location { stored_as: StoredAs::Iceberg, path, in_catalog: None };
+    // Like a local table's metadata, a catalog may name a file in either store.
+    let Object { bucket, file } = object_at(&at("/".into()), path, 0).map_err(|_| {
+        let scheme = path.split(':').next().unwrap_or_default();
+        Error::unsupported(format_args!("a table that its catalog keeps at {scheme}://…"))
+    })?;
+    let (bucket, location) = (bucket.as_deref(), at(path_of(bucket.as_deref(), &file.key)));
+    let metadata = Search { stores, location: &location, bucket }.read(&stores.find(bucket, &file.key).await?).await?;
+    Ok((location, metadata))
 }
 
 struct Search<'a> {
@@ -169,7 +182,7 @@ impl Search<'_> {
         let guess = string_literal(&path_of(self.bucket, &child(folder, GUESS)));
         let reason = format!("only its catalog knows whether \"{}\" was committed", highest.name());
         self.location.refusal(reason).with_hint(format!(
-            "Give the metadata file that the catalog names as the LOCATION. Or, to read the one with the highest number, \
+            "Give its CATALOG, or the metadata file that the catalog names as the LOCATION. Or, to read the one with the highest number, \
              committed or not, give {guess}. ALTER TABLE … SET LOCATION changes that of a table."
         ))
     }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 
 use exact::{Error, Result};
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use iceberg::spec::{NameMapping, NestedField, TableMetadata, TableProperties};
 use roaring::RoaringTreemap;
 use serde::Deserialize;
@@ -24,6 +24,7 @@ use super::{Contents, Location, several_at_once};
 use crate::columns::LakeColumn;
 use crate::files::Stores;
 use crate::parquet_file::{malformed, unless_it_panics};
+use crate::rest_catalog;
 use crate::snapshot::Object;
 
 /// A file of metadata is read whole.
@@ -38,6 +39,8 @@ struct Fields {
 }
 
 pub(crate) struct State {
+    /// A path, also for a table in a catalog.
+    location: Location,
     metadata: TableMetadata,
     fields: Fields,
     /// The name of its file, if that is only guessed to be current.
@@ -46,8 +49,18 @@ pub(crate) struct State {
 
 impl State {
     pub(super) async fn of(stores: &Stores, location: &Location) -> Result<State> {
-        let (current::Metadata { table, fields, .. }, guess) = current::find(stores, location).await?;
-        Ok(State { metadata: table, fields, guess })
+        let (location, current::Metadata { table, fields, .. }, guess) = match &location.in_catalog {
+            Some(table) => {
+                let path = rest_catalog::metadata_location(stores, &location.path, table).boxed().await?;
+                let (location, metadata) = current::named_by_catalog(stores, &path).await?;
+                (location, metadata, None)
+            }
+            None => {
+                let (metadata, guess) = current::find(stores, location).await?;
+                (location.clone(), metadata, guess)
+            }
+        };
+        Ok(State { location, metadata: table, fields, guess })
     }
 
     pub(super) fn identity(&self) -> String {
@@ -62,7 +75,8 @@ impl State {
         self.metadata.properties().get(TableProperties::PROPERTY_DEFAULT_NAME_MAPPING).map(String::as_str)
     }
 
-    pub(super) async fn read(self, stores: &Stores, location: &Location) -> Result<Contents> {
+    pub(super) async fn read(self, stores: &Stores) -> Result<Contents> {
+        let location = &self.location;
         let mut contents = self.columns(location)?;
         let listed = manifests::files(stores, location, &self.metadata, &contents.columns).await?;
         let (deletions, data): (Vec<_>, Vec<_>) = listed.into_iter().partition(|listed| listed.is_deletion);
