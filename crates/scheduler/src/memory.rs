@@ -2,8 +2,8 @@
 //!
 //! | Resident, of the limit | What is done |
 //! |---|---|
-//! | Over a half | The process turns frugal (see [`resident`]), until it is back under a quarter. |
-//! | Over three quarters | Free blocks go back to the kernel at every look. |
+//! | Within two [reserves](reserve_bytes) of it | The process turns frugal (see [`resident`]), until three are left. |
+//! | Within one | Free blocks go back to the kernel at every look. |
 //! | Near all of it, with the program's own pages | Those go back too. They are counted nowhere else, so no statement fails for them. |
 //! | Within a step of all of it even so, or with seven eighths allocated | [`Caches`] give way. Once they are empty, the largest statement fails or [starts again](crate::Restartable), and the others go on. |
 //!
@@ -36,6 +36,9 @@ const MODEST_ONE_IN_MIN: usize = 3;
 const CROWDED_ONE_IN_MIN: usize = 2;
 /// Under this limit a process is always frugal: its idle threads' huge pages alone could fill half of it.
 const LAVISH_LIMIT_BYTES_MIN: usize = 1 << 30;
+/// Room for what grows between two looks, and for the threads' huge pages.
+const RESERVE_BYTES: usize = 512 << 20;
+const RESERVE_ONE_IN_MAX: usize = 16;
 /// More than the program's file ever has resident.
 const PROGRAM_BYTES_MAX: usize = 160 << 20;
 /// About what one piece of work touches of it, where the kernel maps 2 MiB at a time.
@@ -99,16 +102,23 @@ fn free(excess_bytes: usize, limit_bytes: usize, caches: &[Weak<dyn Caches>]) {
 /// Gives back free memory if that is due, and tells what is then resident, without the program.
 fn shrink(limit_bytes: usize) -> usize {
     let resident_bytes = shrink_program(limit_bytes);
-    if resident_bytes > limit_bytes / 2 || limit_bytes < LAVISH_LIMIT_BYTES_MIN {
+    let reserves_left = limit_bytes.saturating_sub(resident_bytes) / reserve_bytes(limit_bytes);
+    if reserves_left < 2 || limit_bytes < LAVISH_LIMIT_BYTES_MIN {
         resident::set_frugal(true);
-    } else if resident_bytes < limit_bytes / 4 {
+    } else if reserves_left >= 3 {
         resident::set_frugal(false);
     }
-    if resident_bytes <= limit_bytes / 4 * 3 {
+    if reserves_left > 0 {
         return resident_bytes;
     }
     resident::release();
     shrink_program(limit_bytes)
+}
+
+/// A quarter of a small limit, and less of a large one. Full caches take three quarters, and must not have every statement
+/// fault its memory in anew.
+fn reserve_bytes(limit_bytes: usize) -> usize {
+    RESERVE_BYTES.clamp(limit_bytes / RESERVE_ONE_IN_MAX, limit_bytes / 4).max(1)
 }
 
 /// Gives back the program's pages if a few more would pass the limit. Tells what is resident without them.
