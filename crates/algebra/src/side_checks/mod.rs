@@ -20,6 +20,8 @@
 //!
 //! [`search`] finds the parts, [`needs`] what they need, and [`least_work`] makes their checks. [`per_row`] has those of correlated subqueries.
 
+mod block;
+mod demand;
 mod least_work;
 mod needs;
 mod per_row;

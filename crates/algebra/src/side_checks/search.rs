@@ -1,26 +1,21 @@
 //! Finding the parts of a query that PostgreSQL is sure to compute, and on what that depends.
 //!
-//! Its operators pull their rows, so the search goes down from the top with a [`Demand`]. It takes a *block* at a time: the joins, filters
-//! and values that PostgreSQL plans together. Wherever it cannot tell, it errs towards no check.
-
-use std::collections::HashMap;
-use std::ops::Range;
+//! Its operators pull their rows, so the search goes down from the top with a [`Demand`]. It takes a [`Block`] at a time.
+//! Wherever it cannot tell, it errs towards no check.
 
 use exact::{Column, Columns, Expr, Fold, Function, Result, Value};
 
+use super::block::{Block, Gatherer, Holder, Input, holds_a_whole_part};
+use super::demand::{Demand, Extent};
 use super::least_work::check_of;
 use super::needs::{Conditions, conjuncts};
 use super::tests_and_limits::{
-    Test, folds_all_its_peers, if_every_row_fails, if_fails, if_fewer, if_nothing_matches, is_total,
-    passing_over_failures, reach_of,
+    Test, folds_all_its_peers, if_every_row_fails, if_fails, if_fewer, if_nothing_matches, passing_over_failures,
+    reach_of,
 };
 use super::{Unnesting, WholeParts, per_row};
 use crate::gate::{is_gate, is_subquery};
-use crate::optimize::{rejects_nulls, substituted};
 use crate::{JoinKind, Plan, SafeColumns, join_keys};
-
-/// A condition is dropped rather than written out any further.
-const CONDITION_PARTS_MAX: usize = 200;
 
 pub(super) struct Part {
     pub check: Plan,
@@ -48,114 +43,6 @@ pub(super) fn parts(plan: &Plan, whole: &WholeParts, binder: &mut dyn Unnesting)
     Ok(search.parts)
 }
 
-/// How many of an operator's rows are pulled.
-#[derive(Clone, Default, PartialEq)]
-enum Extent {
-    #[default]
-    All,
-    /// All, to be sorted by this first. PostgreSQL drops a sort by a constant.
-    Sorted(Expr),
-    /// At least the first.
-    First,
-}
-
-/// What is asked of an operator by those above it.
-#[derive(Clone, Default)]
-struct Demand<'p> {
-    extent: Extent,
-    /// The extent holds only if these have a row, since a limit or a search for a match could end sooner.
-    unless_cut_short: Vec<Plan>,
-    /// The most rows that a limit pulls.
-    rows_max: Option<Expr>,
-    is_in_a_subquery: bool,
-    /// Whether some operator above may stop early.
-    is_under_a_limit: bool,
-    conditions: Vec<Expr>,
-    /// What it is joined to.
-    partners: Vec<&'p Plan>,
-    /// What else must have a row: one-time tests, and the rows that ask for a subquery.
-    tests: Vec<Plan>,
-}
-
-impl Demand<'_> {
-    fn replace(&mut self, values: &HashMap<Column, Expr>) {
-        let conditions = std::mem::take(&mut self.conditions).into_iter().map(|it| substituted(it, values));
-        self.conditions = conditions.flat_map(conjuncts).filter(|it| parts_in(it) <= CONDITION_PARTS_MAX).collect();
-        if let Extent::Sorted(key) = &self.extent {
-            let key = substituted(key.clone(), values);
-            self.extent = if parts_in(&key) <= CONDITION_PARTS_MAX { Extent::Sorted(key) } else { Extent::First };
-        }
-    }
-
-    fn stop_early(&mut self) {
-        (self.extent, self.is_under_a_limit) = (Extent::First, true);
-    }
-
-    /// For the input of an operator that takes all its rows before it gives one.
-    fn start_over(&mut self, extent: Extent) {
-        (self.extent, self.unless_cut_short, self.rows_max) = (extent, vec![], None);
-    }
-
-    /// For the right side of a join that searches it for a match. One that is made once, and finds none, reads it all.
-    fn search(&mut self, join: &Plan) {
-        self.stop_early();
-        if let Some(nothing_matches) = if_nothing_matches(join) {
-            (self.extent, self.unless_cut_short) = (Extent::All, vec![passing_over_failures(nothing_matches, false)]);
-        }
-    }
-
-    /// For what is computed only once all the rows before it have been pulled.
-    fn to_the_end(&self) -> Self {
-        let mut all = self.clone();
-        all.tests.append(&mut all.unless_cut_short);
-        all
-    }
-
-    /// Whether all the rows of a part with these columns are pulled.
-    fn takes_all(&self, own: &Columns) -> bool {
-        let Extent::Sorted(key) = &self.extent else { return self.extent == Extent::All };
-        let (conditions, key) = (Conditions::of(&self.conditions), key.columns());
-        // A join may have the order from a partner, and then needs no sort above it.
-        let is_sorted_last =
-            self.partners.is_empty() || (key.is_subset(own) && !key.iter().any(|it| conditions.tie(*it)));
-        is_sorted_last && !key.iter().all(|column| conditions.fix(*column))
-    }
-
-    fn needs(&self) -> Option<Vec<Plan>> {
-        Some([self.tests.clone(), Conditions::of(&self.conditions).needs(&self.partners)?].concat())
-    }
-}
-
-fn parts_in(expr: &Expr) -> usize {
-    1 + expr.args().iter().map(parts_in).sum::<usize>()
-}
-
-/// One of the inputs of a block's joins.
-struct Input<'p> {
-    rows: &'p Plan,
-    /// Unless it is joined as an equal of the others.
-    attached_by: Option<&'p Plan>,
-    /// Whether the block has no row unless it has.
-    is_required: bool,
-}
-
-#[derive(Default)]
-struct Block<'p> {
-    inputs: Vec<Input<'p>>,
-    /// In the order in which they are made.
-    tests: Vec<Test<'p>>,
-    holders: Vec<Holder<'p>>,
-}
-
-/// A join that holds the checks of a correlated subquery.
-struct Holder<'p> {
-    join: &'p Plan,
-    /// The conditions above it.
-    conditions: Vec<Expr>,
-    /// The places of the block's inputs that lie below it, or belong to its subquery.
-    inputs: Range<usize>,
-}
-
 struct Search<'w> {
     whole: &'w WholeParts,
     binder: &'w mut dyn Unnesting,
@@ -167,7 +54,7 @@ struct Search<'w> {
 impl<'w> Search<'w> {
     fn block<'p>(&mut self, plan: &'p Plan, mut demand: Demand<'p>) -> Result<()> {
         let mut block = Block::default();
-        self.gather(plan, &mut demand, &mut block);
+        Gatherer { whole: self.whole, read: &mut self.read }.gather(plan, &mut demand, &mut block);
         for test in &block.tests {
             if test.can_fail() {
                 let mut own = demand.clone();
@@ -209,7 +96,7 @@ impl<'w> Search<'w> {
             }
             // Only a join on a key hashes all its rows, and does not stop at the first match.
             let is_hashed = !matches!(kind, JoinKind::Mark(_)) && !join_keys(on, &left.columns()).0.is_empty();
-            if kind.is_existence_test() && !is_hashed && !self.holds_a_whole_part(join) {
+            if kind.is_existence_test() && !is_hashed && !holds_a_whole_part(join, self.whole) {
                 own.search(join);
             }
             self.block(right, own)?;
@@ -268,114 +155,6 @@ impl<'w> Search<'w> {
             demand.tests = vec![Plan::Union { inputs, columns: vec![] }];
         }
         self.input(tested[0].rows, demand)
-    }
-
-    /// Takes a block apart, and adds its conditions to the demand.
-    fn gather<'p>(&mut self, plan: &'p Plan, demand: &mut Demand<'p>, block: &mut Block<'p>) {
-        if let Some(test) = Test::at(plan) {
-            test.0.iter().for_each(|node| node.add_reads(&mut self.read));
-            self.gather(test.input(), demand, block);
-            return block.tests.push(test);
-        }
-        match plan {
-            Plan::Keep { input, .. } => self.gather(input, demand, block),
-            Plan::Extend { input, column, value } if !self.whole.outputs.contains_key(column) => {
-                if self.read.contains(column) {
-                    self.read.extend(value.columns());
-                    demand.replace(&HashMap::from([(*column, value.clone())]));
-                }
-                self.gather(input, demand, block);
-            }
-            Plan::Filter { input, conditions } => {
-                plan.add_reads(&mut self.read);
-                demand.conditions.extend(conditions.iter().cloned().flat_map(conjuncts));
-                self.gather(input, demand, block);
-            }
-            Plan::Join { kind: JoinKind::Mark(mark), left, .. } if let Some(answer) = self.whole.per_row.get(mark) => {
-                let is_asked = answer.is_empty() || answer.iter().any(|column| self.read.contains(column));
-                let (conditions, first) = (demand.conditions.clone(), block.inputs.len());
-                self.gather(left, demand, block);
-                block.holders.extend(is_asked.then_some(Holder {
-                    join: plan,
-                    conditions,
-                    inputs: first..block.inputs.len(),
-                }));
-            }
-            Plan::Join { kind, left, right, on } => {
-                let is_never_padded =
-                    |side: &Plan| demand.conditions.iter().any(|it| rejects_nulls(it, &side.columns()));
-                let is_inner = match kind {
-                    JoinKind::Inner => !is_total(right),
-                    JoinKind::Left => !is_subquery(*kind, right) && is_never_padded(right),
-                    JoinKind::Full => is_never_padded(left) || is_never_padded(right),
-                    _ => false,
-                };
-                if *kind == JoinKind::Full && !is_inner {
-                    return block.inputs.push(Input { rows: plan, attached_by: None, is_required: true });
-                } else if !is_inner && self.may_be_left_out(plan) {
-                    return self.gather(left, demand, block);
-                }
-                plan.add_reads(&mut self.read);
-                if is_inner || matches!(kind, JoinKind::Semi | JoinKind::Anti) {
-                    demand.conditions.extend(on.iter().cloned().flat_map(conjuncts));
-                }
-                self.gather(left, demand, block);
-                let held = std::iter::successors(Some(&**left), |node| node.each_input().next());
-                let held = held.zip(block.holders.iter().rev()).take_while(|(node, it)| std::ptr::eq(*node, it.join));
-                let own = block.holders.len() - held.count()..block.holders.len();
-                if is_inner {
-                    self.gather(right, demand, block);
-                }
-                // A subquery is no partner of the rows that ask for it.
-                let end = block.inputs.len() + usize::from(!is_inner);
-                block.holders[own].iter_mut().for_each(|holder| holder.inputs.end = end);
-                if is_inner {
-                    return;
-                }
-                if *kind == JoinKind::Semi {
-                    // PostgreSQL pulls such a subquery up, with its one-time tests.
-                    let mut own = Block::default();
-                    let read = right.columns().into_iter().collect();
-                    Search { whole: self.whole, binder: self.binder, read, parts: vec![] }.gather(
-                        right,
-                        &mut Demand::default(),
-                        &mut own,
-                    );
-                    block.tests.extend(own.tests);
-                }
-                // To ask whether it has a row must not raise an error that no row asks for.
-                let is_required = *kind == JoinKind::Semi && !right.can_fail();
-                block.inputs.push(Input { rows: right, attached_by: Some(plan), is_required });
-            }
-            _ => block.inputs.push(Input { rows: plan, attached_by: None, is_required: true }),
-        }
-    }
-
-    /// Whether the join is only there to hold such a part, which the answer has in another form.
-    fn holds_a_whole_part(&self, join: &Plan) -> bool {
-        matches!(join, Plan::Join { kind: JoinKind::Mark(mark), .. } if self.whole.holders.contains(mark))
-    }
-
-    /// Whether nothing reads what the join adds, and PostgreSQL may know that it repeats no row.
-    fn may_be_left_out(&self, join: &Plan) -> bool {
-        let Plan::Join { kind, right, .. } = join else { return false };
-        match kind {
-            JoinKind::Semi | JoinKind::Anti => false,
-            JoinKind::Mark(mark) => !self.read.contains(mark) && !self.holds_a_whole_part(join),
-            _ => {
-                let mut top = &**right;
-                while let Plan::Keep { input, .. }
-                | Plan::Extend { input, .. }
-                | Plan::Filter { input, .. }
-                | Plan::Sort { input, .. }
-                | Plan::Limit { input, .. } = top
-                {
-                    top = input;
-                }
-                matches!(top, Plan::Aggregate { .. } | Plan::Window { .. })
-                    && right.columns().iter().all(|column| !self.read.contains(column))
-            }
-        }
     }
 
     /// Goes on below an operator that ends a block.

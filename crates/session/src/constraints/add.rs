@@ -1,19 +1,16 @@
-//! Adding and dropping constraints, and keeping them true to their columns and tables. The crate `constraints` enforces them.
+//! Adding constraints to a table, and naming them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use exact::{Code, Column, Error, Expr, Function, Result, Type};
+use exact::{Code, Error, Expr, Function, Result, Type};
 use itertools::Itertools;
-use language::{
-    CheckText, DropIndex, KeyKind, Like, Name, Privilege, TEMPORARY_SCHEMA, WrittenConstraint, WrittenRule,
-    is_temporary, truncated,
-};
+use language::{CheckText, KeyKind, Like, Name, WrittenConstraint, WrittenRule, is_temporary, truncated};
 use statement::Call;
 use tables::{Constraint, Entry, Id, Kind, Rule, unknown};
 
-const DEPENDED_ON: Code = Code::new(b"2BP01");
-const BAD_DEFINITION: Code = Code::new(b"42P16");
+use super::{BAD_DEFINITION, bare_name, own, primary_key, schema_of, serves};
+
 const BAD_FOREIGN_KEY: Code = Code::new(b"42830");
 const DUPLICATE: Code = Code::new(b"42710");
 /// Of each table, and of its children.
@@ -136,7 +133,7 @@ fn check_room(table: &Entry, count: usize) -> Result<()> {
     if count < CONSTRAINTS_MAX { Ok(()) } else { Err(Error::new(Code::LIMIT_EXCEEDED, message())) }
 }
 
-fn bound_check(call: &Call, entry: &Entry, check: &CheckText, is_enforced: bool) -> Result<(Vec<Id>, Rule)> {
+pub(super) fn bound_check(call: &Call, entry: &Entry, check: &CheckText, is_enforced: bool) -> Result<(Vec<Id>, Rule)> {
     let dates = check.dates.unwrap_or(call.dates);
     let bound = check.bind(call.binder(&statement::Scope::default()).with_dates(dates), &entry.table, is_enforced);
     let condition = bound.map_err(|error| match error.code {
@@ -188,15 +185,8 @@ fn key_of(parent: &Entry, written: &[Name], is_enforced: bool) -> Result<Vec<Id>
     Ok(key)
 }
 
-/// Whether a foreign key to these columns can rest on the constraint.
-fn serves(constraint: &Constraint, key: &[Id], is_enforced: bool) -> bool {
-    constraint.key_kind().is_some()
-        && (constraint.is_enforced || !is_enforced)
-        && constraint.columns.iter().sorted().eq(key.iter().sorted())
-}
-
 /// Fails unless a table's types and rows suit the constraint. The table that is `being_altered` is not yet the transaction's.
-async fn validate(call: &Call, table: &Entry, constraint: &Constraint, being_altered: &Entry) -> Result<()> {
+pub(super) async fn validate(call: &Call, table: &Entry, constraint: &Constraint, being_altered: &Entry) -> Result<()> {
     if let Rule::References { parent, key, .. } = &constraint.rule {
         let parent = match parent.id == being_altered.id {
             true => Some(being_altered.constrained()),
@@ -232,7 +222,12 @@ fn can_refer(child: Type, parent: Type) -> bool {
 }
 
 /// The written name if it is free, or else PostgreSQL's. A key's is that of a relation there, and no other in its schema has it.
-async fn name_for(call: &Call, entry: &Entry, constraint: &Constraint, written: Option<&str>) -> Result<String> {
+pub(super) async fn name_for(
+    call: &Call,
+    entry: &Entry,
+    constraint: &Constraint,
+    written: Option<&str>,
+) -> Result<String> {
     let is_key = constraint.key_kind().is_some();
     let mut tables = call.transaction.for_listing().await?.entries().await?;
     tables.retain(|other| other.id != entry.id && other.kind() != Kind::Schema && schema_of(other) == schema_of(entry));
@@ -291,239 +286,7 @@ pub(crate) async fn add_if_absent(call: &Call, entry: Entry, written: &WrittenCo
     }
 }
 
-/// `DROP CONSTRAINT`
-pub(crate) async fn drop_named(call: &Call, entry: Entry, name: &str, if_exists: bool, cascade: bool) -> Result<Entry> {
-    if !own(&entry).iter().any(|own| own.name == name && own.key_kind() != Some(KeyKind::Index)) {
-        let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", bare_name(&entry));
-        call_or_fail(call, if_exists, Error::new(Code::UNKNOWN_OBJECT, message))?;
-        return Ok(entry);
-    }
-    let what = format!("constraint {name} on table {}", entry.table.name);
-    drop_where(call, entry, &|own| own.name == name, &what, cascade).await
-}
-
-fn call_or_fail(call: &Call, skips: bool, error: Error) -> Result<()> {
-    skips.then(|| call.notice(format!("{}, skipping", error.message))).ok_or(error)
-}
-
-/// Drops those that have a column which is about to go.
-pub(crate) async fn drop_with_column(call: &Call, entry: Entry, column: &Name, cascade: bool) -> Result<Entry> {
-    let Some((_, id)) = entry.column_ids().find(|(name, _)| *name == column.text) else { return Ok(entry) };
-    let what = format!("column {} of table {}", column.text, entry.table.name);
-    drop_where(call, entry, &|own| own.columns.contains(&id), &what, cascade).await
-}
-
-/// `what` is dropped, and with it the table's constraints that it `takes`.
-async fn drop_where(
-    call: &Call,
-    entry: Entry,
-    takes: &(dyn Fn(&Constraint) -> bool + Sync),
-    what: &str,
-    cascade: bool,
-) -> Result<Entry> {
-    let Some(before) = entry.constraints().cloned() else { return Ok(entry) };
-    let left = before.own.iter().filter(|own| !takes(own)).collect_vec();
-    let is_stranded = |constraint: &Constraint| match &constraint.rule {
-        Rule::References { parent, key, .. } if parent.id == entry.id => {
-            !left.iter().any(|own| serves(own, key, constraint.is_enforced))
-        }
-        _ => false,
-    };
-    let mut next = entry.with_constraints(|constraints| constraints.own.retain(|own| !takes(own)));
-    next = without_foreign_keys(call, &next, is_stranded, what, cascade)?;
-    for link in &before.children {
-        let Some(child) = call.transaction.linked(link).await?.map(|found| found.entry) else { continue };
-        if own(&child).iter().any(is_stranded) {
-            let child = without_foreign_keys(call, &child, is_stranded, what, cascade)?;
-            if !has_key_to(&child, entry.id) {
-                next = next.with_constraints(|constraints| constraints.children.retain(|it| it.id != child.id));
-            }
-            call.transaction.put(child, vec![]);
-        }
-    }
-    for link in before.own.iter().filter_map(Constraint::parent) {
-        if link.id != entry.id
-            && !has_key_to(&next, link.id)
-            && let Some(parent) = call.transaction.linked(link).await?
-        {
-            let parent =
-                parent.entry.with_constraints(|constraints| constraints.children.retain(|it| it.id != entry.id));
-            call.transaction.put(parent, vec![]);
-        }
-    }
-    Ok(next)
-}
-
-/// The table without those that depend on `what` is dropped.
-fn without_foreign_keys(
-    call: &Call,
-    table: &Entry,
-    depends: impl Fn(&Constraint) -> bool,
-    what: &str,
-    cascade: bool,
-) -> Result<Entry> {
-    for Constraint { name, .. } in own(table).iter().filter(|own| depends(own)) {
-        let dependent = format!("constraint {name} on table {}", table.table.name);
-        if !cascade {
-            let message = format!("cannot drop {what} because other objects depend on it");
-            return Err(Error::new(DEPENDED_ON, message).with_hint(format!("Add CASCADE to drop {dependent} too.")));
-        }
-        call.notice(format!("drop cascades to {dependent}"));
-    }
-    Ok(table.with_constraints(|constraints| constraints.own.retain(|own| !depends(own))))
-}
-
-/// Cuts the links to tables that the statement has dropped. The id of one that could not be read is unknown.
-pub(crate) async fn forget_tables(call: &Call, dropped: &[(String, Option<Id>)], cascade: bool) -> Result<()> {
-    for table in call.transaction.entries().await?.into_iter().filter(|entry| entry.constraints().is_some()) {
-        let mut next = None;
-        for (name, id) in dropped {
-            let is_it = |link: &tables::Link| id.map_or(link.likely_name == *name, |id| link.id == id);
-            let depends = |constraint: &Constraint| constraint.parent().is_some_and(is_it);
-            let table = next.as_ref().unwrap_or(&*table);
-            if own(table).iter().any(depends) || table.constraints().is_some_and(|it| it.children.iter().any(is_it)) {
-                let table = without_foreign_keys(call, table, depends, &format!("table {name}"), cascade)?;
-                next = Some(table.with_constraints(|constraints| constraints.children.retain(|link| !is_it(link))));
-            }
-        }
-        next.into_iter().for_each(|next| call.transaction.put(next, vec![]));
-    }
-    Ok(())
-}
-
-/// Only a unique index is kept, so any other name may be that of one which was accepted.
-pub(crate) async fn drop_index(call: &Call, search_path: &[String], drop: &DropIndex) -> Result<()> {
-    for (schema, name) in &drop.names {
-        let path = [TEMPORARY_SCHEMA].into_iter().chain(search_path.iter().map(String::as_str)).collect_vec();
-        let path = schema.as_deref().map_or(path, |schema| vec![schema]);
-        let is_it = |own: &Constraint| own.name == *name && own.key_kind().is_some();
-        let tables = call.transaction.entries().await?;
-        let has_it = |schema: &&str| tables.iter().find(|it| schema_of(it) == *schema && own(it).iter().any(is_it));
-        let Some(table) = path.iter().find_map(has_it) else {
-            call.notice("DROP INDEX has nothing to do here: only a unique index is kept");
-            continue;
-        };
-        call.require_named(None, table).await?;
-        if own(table).iter().any(|own| is_it(own) && own.key_kind() != Some(KeyKind::Index)) {
-            let constraint = format!("constraint {name} on table {}", table.table.name);
-            let message = format!("cannot drop index {name} because {constraint} requires it");
-            return Err(Error::new(DEPENDED_ON, message).with_hint(format!("You can drop {constraint} instead.")));
-        }
-        let next = drop_where(call, Entry::clone(table), &is_it, &format!("index {name}"), drop.cascade).await?;
-        call.transaction.put(next, vec![]);
-    }
-    Ok(())
-}
-
-/// `RENAME CONSTRAINT`
-pub(crate) async fn rename(call: &Call, entry: Entry, name: &str, to: &str) -> Result<Entry> {
-    let Some(place) = own(&entry).iter().position(|own| own.name == name) else {
-        let message = format!("constraint \"{name}\" for table \"{}\" does not exist", bare_name(&entry));
-        return Err(Error::new(Code::UNKNOWN_OBJECT, message));
-    };
-    let to = name_for(call, &entry, &own(&entry)[place], Some(to)).await?;
-    Ok(entry.with_constraints(|constraints| constraints.own[place].name = to))
-}
-
-/// Has each `CHECK` show a column's new name.
-pub(crate) fn rename_column(entry: Entry, name: &str, to: &str) -> Result<Entry> {
-    let mut all = own(&entry).to_vec();
-    for constraint in &mut all {
-        if let Rule::Check { text, dates, .. } = &mut constraint.rule {
-            let old = CheckText::stored(text, *dates);
-            *text = old.with_columns_named(|own| if own == name { to } else { own }.to_owned())?;
-        }
-    }
-    Ok(entry.with_constraints(|constraints| constraints.own = all))
-}
-
-/// For `DROP NOT NULL`.
-pub(crate) fn check_is_in_no_primary_key(entry: &Entry, column: &Name) -> Result<()> {
-    let is_it =
-        |(name, id): (&str, Id)| name == column.text && primary_key(entry).is_some_and(|it| it.columns.contains(&id));
-    match entry.column_ids().any(is_it) {
-        true => Err(Error::new(BAD_DEFINITION, format!("column \"{}\" is in a primary key", column.text))),
-        false => Ok(()),
-    }
-}
-
-/// For a table whose columns have moved since its `old` version, and of which the `retyped` have other types or values.
-pub(crate) async fn refit(call: &Call, old: &Entry, entry: Entry, retyped: &[Id]) -> Result<Entry> {
-    let (mut all, before, after) = (own(&entry).to_vec(), old.constrained(), entry.constrained());
-    let is_retyped = |columns: &[Id]| columns.iter().any(|id| retyped.contains(id));
-    for constraint in &mut all {
-        let Rule::Check { text, condition, dates } = &mut constraint.rule else { continue };
-        if is_retyped(&constraint.columns) {
-            let check = CheckText::stored(text, *dates);
-            (constraint.columns, constraint.rule) = bound_check(call, &entry, &check, constraint.is_enforced)?;
-        } else {
-            let moved = |column: &Column| after.table.column(after.positions(&[before.columns[column.id as usize]])[0]);
-            condition.replace(&mut |part| if let Expr::Column(it) = part { Some(moved(it).into()) } else { None });
-        }
-    }
-    let entry = entry.with_constraints(|constraints| constraints.own = all);
-    let mut tables = vec![Arc::new(entry.clone())];
-    for link in after.constraints.children.iter().filter(|_| !retyped.is_empty()) {
-        tables.extend(call.transaction.linked(link).await?.map(|found| found.entry));
-    }
-    for table in &tables {
-        for constraint in own(table) {
-            let has_new_key = matches!(&constraint.rule, Rule::References { key, .. } if is_retyped(key));
-            if has_new_key || is_retyped(&constraint.columns) {
-                validate(call, table, constraint, &entry).await?;
-            }
-        }
-    }
-    Ok(entry)
-}
-
-/// The tables that a `TRUNCATE` of these empties. It leaves no row without its parent.
-pub(crate) async fn truncated_with(call: &Call, mut all: Vec<Arc<Entry>>, cascade: bool) -> Result<Vec<Arc<Entry>>> {
-    let (mut ids, mut next) = (BTreeSet::from_iter(all.iter().map(|table| table.id)), 0);
-    while let Some(parent) = all.get(next).cloned() {
-        for link in parent.constraints().into_iter().flat_map(|it| &it.children) {
-            let Some(child) = call.transaction.linked(link).await?.map(|found| found.entry) else { continue };
-            if !child.constraints().is_some_and(|it| it.refer_to(parent.id)) || !ids.insert(child.id) {
-                continue;
-            }
-            let name = &child.table.name;
-            if !cascade {
-                return Err(Error::new(
-                    Code::UNSUPPORTED,
-                    "cannot truncate a table referenced in a foreign key constraint",
-                )
-                .with_hint(format!("Truncate table \"{name}\" at the same time, or use TRUNCATE ... CASCADE.")));
-            }
-            call.require(&call.user, Some(Privilege::Truncate), &child).await?;
-            call.notice(format!("truncate cascades to table \"{name}\""));
-            all.push(child);
-        }
-        next += 1;
-    }
-    Ok(all)
-}
-
-fn own(entry: &Entry) -> &[Constraint] {
-    entry.constraints().map_or(&[], |constraints| &constraints.own)
-}
-
-fn primary_key(entry: &Entry) -> Option<&Constraint> {
-    own(entry).iter().find(|own| own.key_kind() == Some(KeyKind::Primary))
-}
-
-fn has_key_to(child: &Entry, parent: Id) -> bool {
-    own(child).iter().filter_map(Constraint::parent).any(|link| link.id == parent)
-}
-
 fn ids_of(entry: &Entry, names: &[Name]) -> Result<Vec<Id>> {
     let ids = entry.column_ids().map(|(_, id)| id).collect_vec();
     names.iter().map(|name| Ok(ids[entry.table.position(name)?])).collect()
-}
-
-fn bare_name(entry: &Entry) -> &str {
-    entry.table.name.rsplit('.').next().unwrap_or_default()
-}
-
-fn schema_of(entry: &Entry) -> &str {
-    entry.table.name.rsplit_once('.').map_or("public", |(schema, _)| schema)
 }
