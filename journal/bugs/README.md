@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1179 are mended, and 49 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1181 are mended, and 49 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -302,6 +302,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1179 are mended
 | [The folders `app=1.1` and `app=1.10` become one value](folders_1_1_and_1_10_become_one_value.md) |  |
 | [A folder's value was rounded, if other files stored its column in a narrower type](folders_value_is_rounded_to_older_files_type.md) |  |
 | [Two files whose hashes share 32 bits are read with one footer](footer_cache_confuses_files.md) |  |
+| [A foreign key between a `character` and a text takes orphans](foreign_key_between_character_and_text_goes_by_the_wrong_type.md) |  |
 | [A foreign key compared a `timestamptz` with a date in UTC](foreign_key_compares_in_utc.md) | PostgreSQL accepts such a key. Here it needs one type on both sides, or `NOT ENFORCED`. |
 | [A scenario with a table's former name still gave the baseline after a drop, and in a subquery](former_name_is_lost_on_the_way.md) | An optional field in a capture's record. |
 | [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | In that case the catalog waits for one more voter with a good log. A voter that has missed the replacement of two others learns anew. A log that last ran under an earlier version has no electorate, and is not held back. |
@@ -480,6 +481,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1179 are mended
 | [A node that restarts during a slow commit can take a snapshot without it, just after it was acknowledged](restarted_bystander_misses_an_acknowledged_change.md) |  |
 | [A restored cluster answered by time zones that its original had superseded](restore_goes_back_to_superseded_time_zones.md) | One optional field in a backup's record. |
 | [A view from a backup of version 0.4 could show another column just after the restore](restored_view_is_read_before_it_is_migrated.md) | A text whose questions crash the migration is refused until it is made again. |
+| [`ON UPDATE RESTRICT` lets a key in use go from 1.0 to 1.00](restrict_lets_a_key_change_its_spelling.md) | Two texts for each row whose key of such a type is set, under `RESTRICT`. |
 | [A resumed read through a store that ignores ranges loaded its first rows twice](resumed_read_doubles_rows.md) |  |
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
 | [RETURNING shows a value that was not stored](returning_shows_a_value_that_was_not_stored.md) | The refusal. |

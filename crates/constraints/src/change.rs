@@ -113,13 +113,21 @@ impl<'a> Change<'a> {
             Some(Edit::Update { set, .. }) if restricts => {
                 let old = self.removed.columns();
                 let stays = |(position, value): &(usize, Expr)| {
-                    Expr::call(Function::Same, vec![old[*position].into(), over(value, &old)])
+                    Expr::call(Function::Same, vec![spelled(old[*position].into()), spelled(over(value, &old))])
                 };
                 let stay = set.iter().filter(|(position, _)| key.contains(position)).map(stays);
                 (self.removed.clone().filter(vec![not(Expr::all(stay.collect::<Result<Vec<_>>>()?))]), None)
             }
             _ => (self.removed.clone(), Some(&self.after)),
         })
+    }
+}
+
+/// In a form that tells 1.0 from 1.00.
+fn spelled(value: Expr) -> Expr {
+    match value.ty().has_synonyms() {
+        true => Expr::Call { function: Function::Spelled, args: vec![value], ty: Type::Text },
+        false => value,
     }
 }
 

@@ -274,9 +274,9 @@ fn types_at(rows: &Plan, positions: &[usize]) -> Vec<Type> {
     positions.iter().map(|position| row[*position].ty).collect()
 }
 
-/// The types in which the two sides of a foreign key are compared.
+/// The types in which the two sides of a foreign key are compared. Between a `character` and a text, the parent's decides.
 fn compared_in(child: Vec<Type>, parent: Vec<Type>) -> Result<Vec<Type>> {
-    let types = child.into_iter().zip(parent).map(|(child, parent)| algebra::holding_both(child, parent));
+    let types = child.into_iter().zip(parent).map(|(child, parent)| algebra::holding_both(parent, child));
     types.collect::<Option<_>>().ok_or_else(|| Error::internal("a foreign key's types cannot be compared"))
 }
 

@@ -232,3 +232,35 @@ async fn answers_can_be_stored() {
     client.run("UPDATE kept SET sum = kept.sum - c.sum FROM c").await;
     assert_eq!(client.run("SELECT * FROM kept ORDER BY 1").await, "10\n20");
 }
+
+#[tokio::test]
+async fn a_foreign_key_compares_as_its_parent_does_and_restricts_another_spelling() {
+    let strings = ["text", "varchar(3)", "char(3)", "char(5)", "bpchar"];
+    let mut cases = Vec::from_iter(strings.iter().flat_map(|parent| strings.map(|child| (*parent, child, "a", "a "))));
+    for (ty, one, other) in [
+        ("numeric", "1.0", "1.00"),
+        ("float8", "0", "-0"),
+        ("jsonb", "[1]", "[1.0]"),
+        ("numeric[]", "{1}", "{1.0}"),
+        ("numrange", "[1,2)", "[1.0,2)"),
+    ] {
+        cases.push((ty, ty, one, other));
+    }
+    let mut script = String::new();
+    for (parent, child, one, other) in cases {
+        for (one, other) in [(one, other), (other, one)] {
+            script += &format!(
+                "CREATE TABLE p (k {parent} PRIMARY KEY)
+                CREATE TABLE c (k {child} REFERENCES p ON UPDATE RESTRICT)
+                INSERT INTO p VALUES ('{one}')
+                INSERT INTO c VALUES ('{other}')
+                INSERT INTO c VALUES ('{one}')
+                UPDATE p SET k = '{one}'
+                UPDATE p SET k = '{other}'
+                DELETE FROM p
+                DROP TABLE c, p\n"
+            );
+        }
+    }
+    agrees_with_postgresql(&script).await;
+}
