@@ -12,6 +12,8 @@ use crate::inline::Reader;
 use crate::is_among;
 
 type Row = Vec<Value>;
+/// Which of the keys, and its value.
+type Meeting = (usize, Option<Row>);
 
 /// The proposed rows, by what they meet.
 #[derive(Default)]
@@ -19,8 +21,10 @@ pub struct Conflicts {
     /// Those that meet nothing, and are to be inserted.
     pub new: Vec<Row>,
     /// For each stored row that is met, the last that meets it.
-    pub last: Vec<Row>,
-    /// The others that meet a stored row. If one of them updated it, the next would be refused.
+    last: HashMap<Meeting, Row>,
+    /// The one before that. If it updates the stored row, it has to free its key.
+    pub last_but_one: Vec<Row>,
+    /// The others that meet a stored row. If one of them updated it, a later one would be refused.
     pub earlier: Vec<Row>,
     /// Whether one meets a row that the statement itself inserts.
     pub has_repeat: bool,
@@ -33,7 +37,7 @@ impl Conflicts {
             let wanted = proposed.iter().filter_map(|row| value_of(table, key, row)).collect();
             stored.push(HashSet::from_iter(reader.rows(stored_among(table, key, wanted)?).await?));
         }
-        let (mut conflicts, mut last) = (Conflicts::default(), HashMap::default());
+        let (mut conflicts, mut last_but_one) = (Conflicts::default(), HashMap::default());
         let mut inserted = vec![HashSet::default(); keys.len()];
         for row in proposed {
             governor::checkpoint();
@@ -42,7 +46,9 @@ impl Conflicts {
                 values.iter().zip(sets).position(|(value, set)| value.as_ref().is_some_and(|value| set.contains(value)))
             };
             if let Some(key) = first_in(&stored) {
-                conflicts.earlier.extend(last.insert((key, values[key].clone()), row));
+                let meeting = (key, values[key].clone());
+                let before = conflicts.last.insert(meeting.clone(), row);
+                conflicts.earlier.extend(before.and_then(|row| last_but_one.insert(meeting, row)));
             } else if first_in(&inserted).is_some() {
                 conflicts.has_repeat = true;
             } else {
@@ -50,7 +56,27 @@ impl Conflicts {
                 conflicts.new.push(row);
             }
         }
-        Ok(Conflicts { last: last.into_values().collect(), ..conflicts })
+        Ok(Conflicts { last_but_one: last_but_one.into_values().collect(), ..conflicts })
+    }
+
+    /// Takes in the pairs of a `DO UPDATE` for [`Conflicts::last_but_one`]. Where a key is freed, the last row that has it is new.
+    pub fn free_keys(&mut self, pairs: &[Row], table: &Table, key: &UniqueKey) -> Result<()> {
+        for pair in pairs {
+            let updated = &pair[pair.len() - table.columns.len()..];
+            let mut stored = updated.to_vec();
+            key.positions.iter().zip(pair).for_each(|(position, old)| stored[*position] = old.clone());
+            let freed = value_of(table, key, &stored);
+            if freed == value_of(table, key, updated) {
+                return Err(Conflicts::second_time());
+            }
+            self.new.push(self.last.remove(&(0, freed)).expect("a key is met last once"));
+        }
+        Ok(())
+    }
+
+    /// For each stored row that still has its key, the last that meets it.
+    pub fn take_last(&mut self) -> Vec<Row> {
+        std::mem::take(&mut self.last).into_values().collect()
     }
 
     /// The error of a `DO UPDATE` that comes to a row which the statement has inserted or updated.

@@ -37,7 +37,7 @@ pub(crate) async fn insert(
         check_proposed(call, before, &proposed).await?;
         call.transaction.note_free_keys();
     }
-    let conflicts = Conflicts::of(proposed, table, &keys, tables).await?;
+    let mut conflicts = Conflicts::of(proposed, table, &keys, tables).await?;
 
     let (mut updated, mut edits) = (vec![], vec![]);
     if let Some(update) = update {
@@ -48,7 +48,9 @@ pub(crate) async fn insert(
         if conflicts.has_repeat || !pairs_of(&conflicts.earlier).await?.is_empty() {
             return Err(Conflicts::second_time());
         }
-        let pairs = pairs_of(&conflicts.last).await?;
+        let mut pairs = pairs_of(&conflicts.last_but_one).await?;
+        conflicts.free_keys(&pairs, table, &keys[0])?;
+        pairs.extend(pairs_of(&conflicts.take_last()).await?);
         updated.extend(pairs.iter().map(|pair| pair[pair.len() - table.columns.len()..].to_vec()));
         edits = edits_for(&update, table, pairs);
     }

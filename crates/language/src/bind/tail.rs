@@ -12,6 +12,8 @@ use crate::{BoundMerge, Field, Name, Query, Table};
 /// The source from which these queries read the rows of an `INSERT`, which have all of the table's columns. No relation has that name.
 pub const PROPOSED: &str = "\u{1}proposed rows";
 
+type Assignments = Vec<(Column, Expr)>;
+
 /// The positions of a table's columns in which no two rows may agree.
 #[derive(Clone, Default)]
 pub struct UniqueKey {
@@ -50,16 +52,29 @@ impl Binder<'_> {
     }
 
     /// What `RETURNING` gives, if the statement has that. An `INSERT` has to be given the rows that it has stored. Any other finds its rows again, and
-    /// gives one for each partner that a row has in `FROM` or `USING`.
+    /// gives one for each partner that a row has in `FROM` or `USING`, if it reads the partners.
     pub fn returning(&mut self, step: &Step, table: &Table) -> Result<Option<Query>> {
         if !step.returns_rows() {
             return Ok(None);
         }
         self.in_any_way(|binder| {
             binder.start_plan();
-            let (mut rows, scope) = binder.written_rows(step, table)?;
+            let (mut rows, scope, set) = binder.written_rows(step, table)?;
             let targets =
                 binder.within(scope, Clause::Row("RETURNING"), |binder| binder.targets(&step.tail.returning))?;
+            let (new, values): (Vec<_>, Vec<_>) = set.into_iter().unzip();
+            if let Plan::Join { kind: kind @ JoinKind::Inner, right, .. } = &mut rows {
+                let partners = right.columns();
+                let needs_partner = |value: &Expr| {
+                    binder.subqueries.has_subquery(value) || value.columns().iter().any(|it| partners.contains(it))
+                };
+                if !values.iter().chain(targets.iter().map(|target| &target.value)).any(needs_partner) {
+                    *kind = JoinKind::Semi;
+                }
+            }
+            for (column, value) in new.into_iter().zip(binder.computed(&mut rows, values)?) {
+                rows = rows.extend(column, value.into());
+            }
             let columns = binder.computed(&mut rows, targets.iter().map(|target| target.value.clone()).collect())?;
             let fields =
                 targets.into_iter().map(|it| Field { declared: it.declared, ..Field::new(it.name, it.value.ty()) });
@@ -67,26 +82,22 @@ impl Binder<'_> {
         })
     }
 
-    /// The rows as the statement leaves them, or as it has deleted them, and their names.
-    fn written_rows(&mut self, step: &Step, table: &Table) -> Result<(Plan, Scope)> {
+    /// The rows that the statement writes, their names as it leaves them, and the new columns among those, which have yet to be computed.
+    fn written_rows(&mut self, step: &Step, table: &Table) -> Result<(Plan, Scope, Assignments)> {
         let (set, from, condition) = match &step.verb {
             Verb::Update { set, from, condition } => (&set[..], from, condition),
             Verb::Delete { using, condition } => (&[][..], using, condition),
             _ => {
                 let (rows, named) = self.proposed(table);
-                return Ok((rows, Scope::of_target(step, named)));
+                return Ok((rows, Scope::of_target(step, named), vec![]));
             }
         };
         let row = self.row_of(table);
-        let (mut rows, mut scope) = self.changed_rows(step, table, &row, from, condition.as_ref())?;
+        let (rows, mut scope) = self.changed_rows(step, table, &row, from, condition.as_ref())?;
         let set = self.within(scope.clone(), Clause::Scenario, |binder| binder.assignments(set, table))?;
-        let (positions, values): (Vec<_>, Vec<_>) = set.into_iter().unzip();
         let new = self.row_of(table);
-        for (position, value) in positions.into_iter().zip(self.computed(&mut rows, values)?) {
-            rows = rows.extend(new[position], value.into());
-            scope.replace(row[position], new[position]);
-        }
-        Ok((rows, scope))
+        set.iter().for_each(|(position, _)| scope.replace(row[*position], new[*position]));
+        Ok((rows, scope, set.into_iter().map(|(position, value)| (new[position], value)).collect()))
     }
 
     /// A new column for each of the table's, which is declared as that is.

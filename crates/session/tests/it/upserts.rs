@@ -90,6 +90,42 @@ async fn random_upserts_agree_with_postgresql() {
 }
 
 #[tokio::test]
+async fn a_key_that_an_update_has_freed_is_taken_by_the_next_row() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut pick = |among: &'static str| *among.split('|').collect::<Vec<_>>().choose(&mut random).unwrap();
+    let mut script = String::new();
+    for _ in 0..40 {
+        script += "CREATE TABLE t (n int, k numeric UNIQUE NULLS NOT DISTINCT)\nINSERT INTO t VALUES (0, 1.0), (0, 2), (0, NULL)\n";
+        for round in 1..=3 {
+            let rows = (0..4).map(|_| format!("({}, {})", pick("0|0|1|2"), pick("1|1.00|2|2|3|NULL")));
+            let rows = Vec::from_iter(rows).join(", ");
+            let moved = pick(
+                "coalesce(t.k, 0) + 10 * #|CASE excluded.n WHEN 1 THEN t.k * 1.0 ELSE coalesce(t.k, 0) + 10 * # END",
+            );
+            let set = format!("k = {}, n = 6 / excluded.n", moved.replace('#', &round.to_string()));
+            script += &format!(
+                "INSERT INTO t VALUES {rows} ON CONFLICT (k) DO UPDATE SET {set} WHERE excluded.n > 0\nSELECT * FROM t ORDER BY k\n"
+            );
+        }
+        script += "DROP TABLE t\n";
+    }
+    agrees_with_postgresql(&script).await;
+}
+
+#[tokio::test]
+async fn returning_gives_a_row_once_if_its_partners_do_not_matter() {
+    agrees_with_postgresql(
+        "CREATE TABLE t AS SELECT generate_series(1, 3) AS n
+        CREATE TABLE s AS SELECT 1 + i % 2 AS m FROM generate_series(1, 5) i
+        UPDATE t SET n = -n FROM s WHERE m = n AND m = 1 RETURNING n, n * 2
+        UPDATE t SET n = (SELECT max(m) + t.n FROM s) WHERE n = 3 RETURNING n, (SELECT min(m) + t.n FROM s)
+        DELETE FROM t USING s, s other WHERE s.m = n AND other.m < n RETURNING t.*
+        SELECT * FROM t ORDER BY n",
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn returning_refuses_a_row_with_several_partners_and_changes_nothing() {
     let node = Node::start().await;
     let mut client = node.client();
