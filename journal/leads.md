@@ -26,11 +26,8 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be refused
 
 - By reading, a dead coordinator's bookings of 2 s or more still make the gate refuse other long statements until they lapse. [The probe](bugs/dead_coordinators_bookings_refuse_an_idle_cluster.md) is only for shorter scans.
-- `VALUES (1, …), (1, …) ON CONFLICT (k) DO UPDATE SET k = 9` gets `21000`. PostgreSQL inserts the second row, since the first has freed its key.
 - A clone was missing just after one of three nodes was killed. The script had not looked at the outcome of its `CREATE`.
 - A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
 - A `SEEK` with a NULL or a division by zero among its first 33 values, though it passes over later ones.
 - `UPDATE … SET (a, b) = (SELECT …)` in a scenario, with `0A000`, which the manual does not list.
-- The fuzzer's judge reports a missed error for seed 28044 with `--nested --functions --recursive --with-changes`. A lateral set function of constants fails in PostgreSQL beside an empty table, where another order of the join would not run it.
-- It reports other trailing zeros for seed 29007 with `--nested --functions --recursive`. A query groups a capture's rows by zeros of 10 and of 80 places, and shows the other one. The capture has no `ORDER BY`, and PostgreSQL's rows seem to come in the order of its window.

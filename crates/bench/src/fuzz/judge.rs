@@ -63,6 +63,10 @@ pub fn judge(reference: &mut Reference, case: &Case, request: &Request, got: &Ou
                 } else {
                     difference("other column names")
                 }
+            } else if (reference.with_other_join_orders(case, request)?.iter().flatten())
+                .any(|theirs| theirs.equals(ours, case.is_ordered(request)))
+            {
+                Verdict::PlanDependent("PostgreSQL does not fail with its joins in another order")
             } else if reruns.iter().any(|rerun| rerun.outcome.as_ref().is_err_and(|f| f.code == TIMED_OUT)) {
                 Verdict::Unjudged("too slow for PostgreSQL")
             } else {

@@ -6,14 +6,15 @@
 //! - **PostgreSQL failed and we did not.** A plan can skip a computation only if the answer does not depend on it. The
 //!   query is run again with each failing value replaced by a *stand-in*: NULL, then 0, then 1, then a large negative
 //!   number, and for a float both infinities. Our answer must equal every one of those. The outputs of a query that has
-//!   neither `HAVING` nor `LIMIT` are computed by every plan, and get no stand-ins.
+//!   neither `HAVING` nor `LIMIT` are computed by every plan, and get no stand-ins. Or else one of the
+//!   [`other_join_orders`] must give our answer, as one does that begins at an empty table.
 //! - **We failed and PostgreSQL did not.** A plan may test a condition before any other, but computes an output or an
 //!   aggregate's argument only on rows that passed its own `WHERE`. *Probes* evaluate each condition on the unfiltered
 //!   rows of the relations that it reads, and each `SELECT`'s outputs without what comes after them. One of them must
 //!   raise the error that we raised. So `SELECT sum(a / b) … WHERE b <> 0` may never fail.
 //! - **Both answered**, differently. Which of 1.0 and 1.00 `min` keeps depends on the order of rows, and shows once it
 //!   is divided or printed. One of the [`other_plans`] or [`other_hash_tables`] must give our answer, or, if only trailing
-//!   zeros differ, change PostgreSQL's own in the same columns.
+//!   zeros differ, change PostgreSQL's own in the same columns. Or [`with_capture_shuffled`] must give our very digits.
 //!
 //! The first two are necessary conditions, not proofs that such a plan exists, so the report counts them apart. A
 //! scenario's statements get none of these excuses. The first that fails in PostgreSQL must fail here, and with another
@@ -96,6 +97,34 @@ pub fn other_hash_tables(tables: &[Table]) -> impl Iterator<Item = String> {
              UPDATE pg_class SET relpages = 1, reltuples = 2 ^ {power} WHERE oid IN ({ids})"
         )
     })
+}
+
+/// SQL that has PostgreSQL take each table in turn for one row, and so begin its joins there, for the rest of a transaction.
+pub fn other_join_orders(tables: &[Table]) -> impl Iterator<Item = String> {
+    let shrunk = |name| format!("UPDATE pg_class SET relpages = 1000000, reltuples = 1 WHERE oid = '{name}'::regclass");
+    tables.iter().map(move |table| shrunk(&table.name))
+}
+
+/// The query with the capture's rows in other orders, if those are groups that nothing sorts. A window's sort gives them no order.
+pub fn with_capture_shuffled(query: &Query, capture: &str, round: usize) -> Vec<Query> {
+    let is_unordered = |query: &Query| {
+        query.order_by.is_empty() && matches!(&query.selects[..], [select] if !select.group_by.is_empty())
+    };
+    let Some((_, groups)) = query.with.first().filter(|(name, query)| name == capture && is_unordered(query)) else {
+        return vec![];
+    };
+    let shuffled = |salt| {
+        let rows = format!("(SELECT * FROM ({groups}) groups ORDER BY md5(groups::text || '/{salt}'))");
+        let items = vec![Item { expr: Expr::call(Kind::Text, "*", []), alias: None }];
+        let mut query = query.clone();
+        query.with[0].1 = Query::of(Select {
+            items,
+            from: vec![Relation::new(Source::Named(rows), "shuffled".into())],
+            ..Select::default()
+        });
+        query
+    };
+    (round * SHUFFLES..(round + 1) * SHUFFLES).map(shuffled).collect()
 }
 
 /// The query with the branches of its unions the other way round, as a parallel plan may read them.

@@ -174,10 +174,26 @@ impl Reference {
         let mut query = case.rerun(request);
         case.capture.fill_parameters(&mut query, request.statements());
         let reversed = (String::new(), plans::with_unions_reversed(query.clone()));
-        let mut reruns = vec![];
         let preparations =
             plans::other_plans_of_round(&case.tables, round).chain(plans::other_hash_tables(&case.tables));
-        for (preparation, query) in preparations.map(|sql| (sql, query.clone())).chain([reversed]) {
+        // What varies in the first round excuses any spelling.
+        let shuffled =
+            plans::with_capture_shuffled(&query, &case.capture.name, round).into_iter().filter(|_| round > 0);
+        let others = shuffled.map(|query| (String::new(), query)).chain([reversed]);
+        self.run_each(request, preparations.map(|sql| (sql, query.clone())).chain(others))
+    }
+
+    /// What the request gives when the planner is made to begin at each table in turn.
+    pub fn with_other_join_orders(&mut self, case: &Case, request: &Request) -> Result<Vec<Outcome>> {
+        let mut query = case.rerun(request);
+        case.capture.fill_parameters(&mut query, request.statements());
+        self.run_each(request, plans::other_join_orders(&case.tables).map(|sql| (sql, query.clone())))
+    }
+
+    /// Runs each query after the request's statements and its own preparation.
+    fn run_each(&mut self, request: &Request, queries: impl Iterator<Item = (String, Query)>) -> Result<Vec<Outcome>> {
+        let mut reruns = vec![];
+        for (preparation, query) in queries {
             self.begin_after(request.statements())?;
             self.connection.execute(&preparation)?;
             reruns.push(self.connection.run(&query.to_string())?);

@@ -154,6 +154,48 @@ fn the_order_of_groups_decides_trailing_zeros_only_if_they_are_not_sorted() {
 }
 
 #[test]
+fn a_failing_side_of_a_join_may_be_passed_over_only_beside_an_empty_one() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let mut verdict = |least: &str| {
+        let n = || Expr::column(Kind::Integer, "r1", "n");
+        let mut case = over_zero_and_three(n(), vec![Expr::call(Kind::Boolean, format!("({{i}} > {least})"), [n()])]);
+        let keys = "(SELECT jsonb_object_keys(member) FROM (SELECT jsonb_array_elements('[1]') AS member) members)";
+        case.capture.query.selects[0].from.push(Relation::new(Source::Named(keys.into()), "r2".into()));
+        reference.load(&case).unwrap().unwrap();
+        reference.query("UPDATE pg_class SET reltuples = 1000000 WHERE oid = 't'::regclass").unwrap().unwrap();
+        let nothing = Ok(Answer { names: vec!["c".into()], type_oids: vec![23], rows: vec![] });
+        judge(&mut reference, &case, &Request::Plain, &nothing).unwrap().0
+    };
+    assert!(matches!(verdict("abs(r1.n)"), Verdict::PlanDependent(_)));
+    assert_eq!(verdict("-abs(r1.n)"), Verdict::Difference("an error was missed".into()));
+}
+
+#[test]
+fn a_captures_groups_have_an_order_only_if_it_sorts_them() {
+    let oracle = Oracle::start().unwrap();
+    let mut reference = Reference::new(&oracle).unwrap();
+    let mut is_excused = |is_sorted: bool, digits: &str| {
+        let spelt = "first_value(CASE WHEN r1.n = 0 THEN 1.0 ELSE 1.00 END) OVER (PARTITION BY r1.n)";
+        let mut case = over_zero_and_three(Expr::call(Kind::Number, spelt, []), vec![]);
+        let (query, n) = (&mut case.capture.query, Expr::column(Kind::Integer, "r1", "n"));
+        query.selects[0].items.push(Item { expr: n.clone(), alias: None });
+        query.selects[0].group_by.push(n);
+        query.order_by.extend(is_sorted.then_some(crate::sql::Order { column: 1, direction: "" }));
+        let key = Expr::column(Kind::Number, "r2", "c");
+        let from = vec![Relation::new(Source::Named("capture".into()), "r2".into())];
+        let items = vec![Item { expr: key.clone(), alias: None }];
+        let outer = Some(Query::of(Select { items, from, group_by: vec![key], ..Select::default() }));
+        reference.load(&case).unwrap().unwrap();
+        let got = Answer { names: vec!["c".into()], type_oids: vec![1700], rows: vec![vec![Some(digits.into())]] };
+        let request = Request::Scenario { statements: vec![], outer };
+        matches!(judge(&mut reference, &case, &request, &Ok(got)).unwrap().0, Verdict::PlanDependent(_))
+    };
+    assert!(is_excused(false, "1.00"));
+    assert!(!is_excused(false, "1.000") && !is_excused(true, "1.00"));
+}
+
+#[test]
 fn an_error_must_be_one_that_the_first_failing_statement_raises_on_some_row() {
     let oracle = Oracle::start().unwrap();
     let mut reference = Reference::new(&oracle).unwrap();
