@@ -292,3 +292,25 @@ No second reader has seen these.
 | `holders_follow_a_refresh…` | **Less strict:** it refreshes until one first scenario finds all circuits, where the very first had to. Stricter: those must be behind, which only one that has followed can be. |
 | `a_select_reads_sharded_rows…` | It had not failed, but could in the same way. It asks until circuits answer wholly. |
 | `a_store_that_was_not_mounted…` | It failed once: `whatif.unreadable` was empty, but a view still got `55000`, "still being migrated". **Less strict:** it now waits up to 120 s for that one refusal to end. Any other error fails it, and every answer is checked as before. |
+
+## The second readers' repairs
+
+No second reader has seen these.
+
+| Check | Change |
+|---|---|
+| `holders_follow_a_refresh…` | The very first scenario after the one refresh must again find all circuits, on nodes that never hedge (the failpoint `peers::patient`). On a second cluster, whose nodes build only once, all three must have followed, by exactly 240 terms. **The hedge was not the only race:** without hedges the test still failed, since so small a circuit is worn at once, and was built again before the scenario came. |
+| `a_select_reads_sharded_rows…` | Its first try must be wholly wired again, without hedges. |
+| `Star::ask` | It also waits until no circuit is missing, and holds that answer to the rerun, unless the test has stalled all builds. `level_cache = wait` would have asked another level. |
+| `evaluator.rs` | Two keys' rows are 40 to 600 again. A `WITH` query that is read twice may read its terms once. The extreme and the sum with NULLs have bounds: a 16th of the terms, and five eighths where one of two groups loses its extreme. **A change to all of a sum's rows does not spare the `DISTINCT` count beside it,** as it did in 0.5: it computes 60,000 terms and 40,817 values. The restored test holds it to that. |
+| `a_patched_sum_shows_the_places…` | Groups that are added up again may be read once. |
+| `a_circuit_that_is_wanted_displaces…` | Its former scenario is asked too, and held to its rerun. |
+| `cold_starts.rs` | A row is added after the images too. Its table must have it, or fail. `--give-up` must refuse, and name that table, exactly if it then fails. |
+| `giving_a_side_up_loses_files…` | A purge on the cut side must give `WI004`. |
+| `golden::equal_values_have_one_spelling_on_several_nodes` | New: `equal_values.slt` and the deleted script's key of `0` and `-0`, on three nodes, from terms and by rerun. |
+| `load_dates.rs` | A range that is cast whole must get `22007`, and an ambiguous value that nothing casts must be answered. |
+| The fuzzer's judge, a missed error | **Wider:** our rows also pass if PostgreSQL itself gives them once it takes one of the tables for a single row. In seed 28044 it failed on a set function beside an empty table only because its statistics were old. With fresh ones it answers as we do. |
+| The same, trailing zeros | **Wider:** the rows of a capture that groups and does not sort are also shuffled, which counts only where that gives our very digits. In seed 29007 PostgreSQL had them in the order of a window's sort, which is none that [the manual](../docs/sql.md#how-exact-an-answer-is) keeps. We showed the zero with the most places, as that says. |
+
+Three earlier changes had not been listed. `circuits_are_built_before_anyone_asks…` demands a followed circuit after a refresh, in place of a built one. `upserts.rs` takes `21000` and `23505` for each other in its random test, since either row may come first.
+`session/tests/it/changes.rs` has a helper for that, which its other callers do not use.

@@ -109,7 +109,7 @@ A second reader (a model) who wrote none of these read them, and ran nothing. It
 | `promises/list.md` | P49 gives no room while a voter is down. E44 has every cold start of four nodes or fewer. | Both promise less, by the rules. P38, E3, E8, E23 and E32 are stricter. |
 
 Repaired since, as proposed: `secrets.rs`, `bench::Service`, both points of `random_constraints.rs`, and `demo.rs`. Those repairs have had no reader.
-Not yet repaired: `keeping.rs`, `cold_starts.rs`, `giving_a_side_up_loses_files…` and the equal values on three nodes. The reader also noted that most Rust tests no longer run the optimised program.
+[Later](changed-checks.md#the-second-readers-repairs) so were `cold_starts.rs`, `giving_a_side_up_loses_files…` and the equal values on three nodes. The reader also noted that most Rust tests no longer run the optimised program.
 
 ## From 59cdd347 to 09ef703e
 
@@ -141,7 +141,7 @@ By a model that wrote none of the changes. It read the differences, and ran none
 | `operations.rs`, `nested.rs`, `workbench_off_loopback.py`, the fuzzer's `--nested` | Yes, or stricter. | |
 | Five deleted scripts of `bugs/open` | Each has a test in its place. Those of the sort and of the percentile use other data than their scripts. | |
 
-Repaired since: the excuse in `functions.rs`, and the deleted test of a named key, which is now an open bug. The other repairs are still to be made.
+Repaired since: the excuse in `functions.rs`, and the deleted test of a named key, which is now an open bug. [The list of changes](changed-checks.md#the-second-readers-repairs) has the later ones.
 
 ## Four later changes
 
@@ -152,4 +152,16 @@ A model that wrote none of them read these, and ran nothing.
 | `a_store_that_was_not_mounted…` | The test was wrong: a late store's entries, captures and calls are migrated in separate commits. The first wait also swallowed one other error. | Made: it fails on any other error. |
 | `Star::is_patched`, `read_for` | Yes. | |
 | `a_select_reads_sharded_rows…` | **Slightly less.** | As below. |
-| `holders_follow_a_refresh…` | **No.** One success among many refreshes passes, so a following that mostly fails would too. The hedge is only inferred. | Not made: turn hedges off, or try again only after one was seen. |
+| `holders_follow_a_refresh…` | **No.** One success among many refreshes passes, so a following that mostly fails would too. The hedge is only inferred. | Made: hedges are off. |
+
+## `migration_from_0_4.rs` since 4a2a38dc
+
+A model that wrote none of it read the differences.
+
+| Change | As strict? |
+|---|---|
+| Five helpers are shared with the tests of 0.5, and `check_whole` ends in `check_is_built_on`. | Yes. Every assertion stays, in its order. |
+| The folder of a killed migration must name the current format, where it had to name 3. | Yes. It would also pass if the number had not been raised, but the frozen folders of format 3 hold that. |
+| A new test of captures that were bound otherwise | Stricter. |
+
+[The list of changes](changed-checks.md#the-second-readers-repairs) has the repairs that have been made since.

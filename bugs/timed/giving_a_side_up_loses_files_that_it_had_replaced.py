@@ -36,7 +36,7 @@ def must(node, text):
         assert time.time() < end, got
         time.sleep(0.5)
     # Beside the other side's silent nodes, a purge cannot be done.
-    assert not lab.failed(got) or (text.startswith("PURGE") and got.startswith("ERROR WI004")), got
+    assert str(got).startswith("ERROR WI004") if text.startswith("PURGE") else not lab.failed(got), got
     return got
 
 

@@ -62,6 +62,16 @@ impl Service {
 
     /// The same, with its folder under this one.
     pub fn start_in(parent: &Path, binary: impl AsRef<Path>, nodes: usize) -> Result<Service> {
+        Service::start_in_with(parent, binary, nodes, &[])
+    }
+
+    /// The same with more environment variables, such as `FAILPOINTS`, until a node is restarted.
+    pub fn start_in_with(
+        parent: &Path,
+        binary: impl AsRef<Path>,
+        nodes: usize,
+        environment: &[(&str, &str)],
+    ) -> Result<Service> {
         let binary = std::path::absolute(binary)?;
         let (port, _ports) = reserve_ports(nodes * PORTS_A_NODE)?;
         let mut service = Service {
@@ -77,10 +87,11 @@ impl Service {
             let command = [&binary.to_string_lossy(), "node", "--data", &data.to_string_lossy(), "--sql", &sql];
             let command = command.map(str::to_owned).to_vec();
             service.nodes.push(Node { sql, data, command, pid: None, child: None });
-            service.restart(0)?;
+            service.restart_with(0, environment)?;
         } else {
             let mut up = service.logged(Command::new(&binary))?;
             up.args(["cluster", "up", "--nodes", &nodes.to_string(), "--port", &port.to_string(), "--data"]).arg(&data);
+            up.envs(environment.iter().copied());
             ensure!(up.status()?.success(), "`whatif cluster up` failed:\n{}", service.log_tail());
             let mut description: serde_json::Value = serde_json::from_slice(&fs::read(data.join("cluster.json"))?)?;
             service.nodes = serde_json::from_value(description["nodes"].take())?;

@@ -109,6 +109,7 @@ impl Budget {
 
     /// Whether a request may be repeated merely to save time.
     pub fn allows_hedge(&self) -> bool {
+        fail::fail_point!("peers::patient", |_| false);
         self.take_above(RESERVE)
     }
 

@@ -161,7 +161,7 @@ impl Peers {
 
     /// Returns when the peer is silent, which this node itself never is.
     pub async fn silence(self: &Arc<Self>, address: &str, ping_timeout: Duration) {
-        if address == self.context.settings.address {
+        if address == self.context.settings.address || fail::eval("peers::patient", drop).is_some() {
             return std::future::pending().await;
         }
         let (peer, began) = (self.get(address), Instant::now());

@@ -88,7 +88,7 @@ fn a_small_change_reads_few_terms_and_tells_where_the_time_went() -> Result<()> 
 
 #[test]
 fn a_select_reads_sharded_rows_beside_their_circuits() -> Result<()> {
-    let mut star = Star::on(3)?;
+    let mut star = Star::without_hedges(3, "")?;
     star.capture(BILLS, "UPDATE f SET x")?;
     comes_to_be_wired(&mut star, BILLS, ONE_ROW);
     for select in [
@@ -96,11 +96,8 @@ fn a_select_reads_sharded_rows_beside_their_circuits() -> Result<()> {
         "SELECT k, max(bill) FROM c JOIN a USING (a) GROUP BY 1",
         "SELECT a, bill FROM c ORDER BY 2 DESC, 1 LIMIT 3",
     ] {
-        eventually(select, || {
-            let told = analyzed(&mut star, ONE_ROW, select).unwrap();
-            assert!(told.contains("within the last plan"), "{told}");
-            is_all_wired(&told)
-        });
+        let told = analyzed(&mut star, ONE_ROW, select)?;
+        assert!(is_all_wired(&told) && told.contains("within the last plan"), "{told}");
         let [answer, rerun] = [select.to_owned(), format!("WITH c AS ({BILLS}) {select}")]
             .map(|select| star.client.execute(&format!("WHAT IF ({ONE_ROW}) {select}")).unwrap());
         assert!(answer.equals(&rerun, false), "{select}");
@@ -177,6 +174,7 @@ fn a_circuit_has_the_errors_of_a_rerun_and_no_others() -> Result<()> {
 
 /// From now on a build never ends.
 fn stall_builds(star: &mut Star, after: u32) -> Result<()> {
+    star.do_builds_stall = true;
     star.service.restart_with(0, &[("FAILPOINTS", &format!("circuit::never_built={after}*off->return"))])?;
     star.reconnect()
 }
@@ -220,17 +218,27 @@ fn a_circuit_follows_refreshes_and_merges_without_being_built_again() -> Result<
 
 #[test]
 fn holders_follow_a_refresh_and_then_build_what_is_worn() -> Result<()> {
-    let mut star = Star::on(3)?;
-    star.capture(BILLS, "UPDATE f SET x")?;
-    comes_to_be_wired(&mut star, BILLS, ONE_ROW);
-    // Any request may be hedged to a second holder, which has no circuit. Only one that has followed can be behind.
-    eventually("the first scenario after a refresh finds all circuits", || {
-        star.client.execute("UPDATE f SET x = x + 1 WHERE id % 500 = 0").unwrap();
-        star.client.execute("REFRESH CAPTURE c").unwrap();
-        let first = analyzed(&mut star, ONE_ROW, "SELECT * FROM c").unwrap();
-        is_all_wired(&first) && first.contains(" terms behind")
+    let first_after_a_refresh = |star: &mut Star| {
+        star.capture(BILLS, "UPDATE f SET x")?;
+        comes_to_be_wired(star, BILLS, ONE_ROW);
+        star.client.execute("UPDATE f SET x = x + 1 WHERE id % 500 = 0")?;
+        star.client.execute("REFRESH CAPTURE c")?;
+        let first = analyzed(star, ONE_ROW, "SELECT * FROM c")?;
+        assert!(is_all_wired(&first), "{first}");
+        star.ask(BILLS, ONE_ROW).map(|_| first)
+    };
+    // Or a circuit could be built again before the first scenario comes.
+    let first = first_after_a_refresh(&mut Star::without_hedges(3, "circuit::never_built=1*off->return")?)?;
+    assert!(first.contains("by 3 circuits, 240 terms behind"), "{first}");
+
+    let mut star = Star::without_hedges(3, "")?;
+    first_after_a_refresh(&mut star)?;
+    eventually("no circuit is behind", || {
+        star.ask(BILLS, ONE_ROW).unwrap();
+        let told = analyzed(&mut star, ONE_ROW, "SELECT * FROM c").unwrap();
+        assert!(is_all_wired(&told), "{told}");
+        !told.contains("behind")
     });
-    eventually("no circuit is behind", || !comes_to_be_wired(&mut star, BILLS, ONE_ROW).contains("behind"));
     Ok(())
 }
 
@@ -366,5 +374,6 @@ fn a_circuit_that_is_wanted_displaces_those_that_nobody_has_asked() -> Result<()
     let [displaced, rerun] =
         ["TABLE idle0", &query].map(|select| star.client.execute(&format!("WHAT IF ({statements}) {select}")));
     assert!(displaced?.equals(&rerun?, false));
-    Ok(())
+    // This changes both sides of a product, and need not fit the memory that so small a node gives a circuit's answer.
+    star.ask(&query, "UPDATE a SET k = 50 WHERE a = 7; UPDATE n SET w = 2 WHERE i = 1").map(drop)
 }

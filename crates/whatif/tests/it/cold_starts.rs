@@ -47,11 +47,10 @@ impl Drop for Up {
     }
 }
 
-/// Three nodes, stopped and put back on images, and the two that had joined them before a user was made. A user is in the catalog
-/// alone, whereas all copies of a file could be on those three.
+/// Three nodes, stopped and put back on images, and the two that had joined them before a row was added and a user was made.
 fn on_old_images() -> Result<(Service, Service)> {
     let mut service = Service::start(WHATIF, 3)?;
-    service.connect(0)?.execute("CREATE TABLE t AS SELECT 1 AS n")?;
+    service.connect(0)?.execute("CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE grown AS TABLE t")?;
     await_health(&service, 0)?;
     let images = Vec::from_iter((0..3).map(|node| service.data(node).with_extension("image")));
     (0..3).try_for_each(|node| service.pause(node))?;
@@ -74,7 +73,8 @@ fn on_old_images() -> Result<(Service, Service)> {
     let mut later = Service::stopped(folder, commands)?;
     (0..2).try_for_each(|node| later.restart(node))?;
     await_answer(&service, 0, "SELECT count(*) FROM whatif.nodes WHERE voter", "5")?;
-    service.connect(0)?.execute("SET unreachable_timeout = '60s'; CREATE USER later PASSWORD 'x'")?;
+    let writes = "SET unreachable_timeout = '60s'; INSERT INTO grown VALUES (2); CREATE USER later PASSWORD 'x'";
+    service.connect(0)?.execute(writes)?;
     await_health(&service, 0)?;
 
     (0..2).try_for_each(|node| later.kill(node))?;
@@ -85,6 +85,19 @@ fn on_old_images() -> Result<(Service, Service)> {
     Ok((service, later))
 }
 
+/// The user is in the catalog alone. All copies of the row's file may have been on the three disks, and then its table must say so.
+/// Tells whether the row is there.
+fn check_later_writes(service: &Service) -> Result<bool> {
+    assert_eq!(await_some(|| count(service).ok())?, "1");
+    sign_in(service, "later", Some("x")).map_err(anyhow::Error::msg)?;
+    let outcome = service.connect(0)?.run("SET unreachable_timeout = '20s'; SELECT sum(n) FROM grown")?;
+    match &outcome {
+        Ok(sum) => assert_eq!(sum.scalar(), Some("3")),
+        Err(failure) => assert!(["WI002", "XX001"].contains(&&*failure.code), "{failure}"),
+    }
+    Ok(outcome.is_ok())
+}
+
 #[test]
 fn three_old_images_wait_for_the_nodes_that_know_better() -> Result<()> {
     let (mut service, mut later) = on_old_images()?;
@@ -93,8 +106,7 @@ fn three_old_images_wait_for_the_nodes_that_know_better() -> Result<()> {
     assert!(count(&service).is_err(), "an old catalog answers");
 
     (0..2).try_for_each(|node| later.restart(node))?;
-    await_some(|| count(&service).ok())?;
-    sign_in(&service, "later", Some("x")).map(drop).map_err(anyhow::Error::msg)
+    check_later_writes(&service).map(drop)
 }
 
 #[test]
@@ -107,9 +119,14 @@ fn a_recovery_from_old_images_gives_way_to_the_nodes_that_know_better() -> Resul
     await_some(|| [&service, &later].iter().all(|it| it.log().contains("different sides")).then_some(()))?;
     let given_up = ["recover", "--give-up", &via];
     let later_peer = later.log().split("\"address\":\"").nth(1).and_then(|it| it.split('"').next()).map(str::to_owned);
-    order_with(&service, &given_up, &later_peer.context("no log has an address")?)?;
-    await_some(|| count(&service).ok())?;
-    sign_in(&service, "later", Some("x")).map(drop).map_err(anyhow::Error::msg)
+    let later_peer = later_peer.context("no log has an address")?;
+    let refusal = order_with(&service, &given_up, &later_peer).err();
+    if let Some(refusal) = &refusal {
+        assert!(refusal.to_string().contains(r"which answered has, in:\n  grown\n"), "{refusal}");
+        order_with(&service, &[&given_up[..], &["--even-if-unreadable"]].concat(), &later_peer)?;
+    }
+    assert_eq!(check_later_writes(&service)?, refusal.is_none());
+    Ok(())
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use crate::circuits::{analyzed, comes_to_be_wired, terms_read};
-use crate::factorised::Star;
+use crate::factorised::{FACTS, Star};
 
 const CHARGES: &str = "SELECT a.k, count(*), sum(round(x * z / 7, 2)), sum(round(x * w / 3, 1)) \
     FROM f JOIN a USING (a) JOIN p ON (p.k, p.m, p.h) = (a.k, 0, 0) JOIN tags ON (tags.b, tag) = (f.b, 0) GROUP BY 1";
@@ -20,7 +20,7 @@ fn a_small_table_is_compared_so_that_only_what_really_changes_is_read() -> Resul
     let one_price = read_for(&mut star, CHARGES, "UPDATE p SET z = CASE WHEN k = 3 THEN z / (k - 1) ELSE z END")?;
     let two_keys = read_for(&mut star, CHARGES, "UPDATE a SET k = 0 WHERE a IN (77, 78)")?;
     assert!(
-        everything > 50_000 && one_price < 10_000 && (2..600).contains(&two_keys),
+        everything > 50_000 && one_price < 10_000 && (40..600).contains(&two_keys),
         "{everything}, {one_price}, {two_keys}"
     );
     let plain = star.client.execute(&format!("EXPLAIN ANALYZE {CHARGES}"))?.golden_rows().concat().join("\n");
@@ -64,11 +64,23 @@ fn a_distinct_count_of_many_values_is_patched_by_those_that_change() -> Result<(
 }
 
 #[test]
-fn a_with_query_that_is_read_twice_is_patched() -> Result<()> {
+fn a_sum_beside_a_distinct_count_reads_each_term_and_each_distinct_value_once() -> Result<()> {
+    let mut star = Star::on(1)?;
+    let query = "SELECT h, sum(x), count(DISTINCT a) FROM f GROUP BY 1";
+    star.capture(query, "UPDATE f SET x; DELETE FROM f")?;
+    let values = star.client.execute("SELECT count(*) FROM (SELECT DISTINCT h, a FROM f) t")?;
+    let values: u64 = values.golden_rows()[0][0].parse()?;
+    assert!(read_for(&mut star, query, "UPDATE f SET x = x + id")? < FACTS + values + 100);
+    assert!(read_for(&mut star, query, "DELETE FROM f WHERE id < 50")? < 1000);
+    Ok(())
+}
+
+#[test]
+fn a_with_query_that_is_read_twice_is_computed_once() -> Result<()> {
     let mut star = Star::on(1)?;
     let query = "WITH t AS (SELECT b, sum(x) AS total FROM f GROUP BY 1) SELECT b FROM t WHERE total > (SELECT avg(total) FROM t)";
     star.capture(query, "UPDATE f SET x")?;
-    comes_to_be_wired(&mut star, query, "UPDATE f SET x = x + id");
+    assert!(read_for(&mut star, query, "UPDATE f SET x = x + id")? < FACTS + 1000);
     assert!(star.is_patched(query, "UPDATE f SET x = 99999 WHERE id = 7")?);
     Ok(())
 }
@@ -78,8 +90,9 @@ fn an_extreme_and_a_sum_with_nulls_follow_a_share_of_the_rows() -> Result<()> {
     let mut star = Star::on(1)?;
     let query = "SELECT b % 2, sum(round(x * 1.7 / 7, 1)), sum(nullif(x, 9)), max(x) FROM f GROUP BY 1";
     star.capture(query, "UPDATE f SET x BY (a, h)")?;
-    for statement in ["UPDATE f SET x = x / 2 WHERE h = 3", "UPDATE f SET x = nullif(x / 2, 7) WHERE h = 4"] {
-        comes_to_be_wired(&mut star, query, statement);
-    }
+    // A statement picks a 24th of the rows, which are read only as they are now.
+    assert!(read_for(&mut star, query, "UPDATE f SET x = x / 2 WHERE h = 3")? < FACTS / 16);
+    // One of the two groups loses its extreme, and is read again.
+    assert!(read_for(&mut star, query, "UPDATE f SET x = nullif(x / 2, 7) WHERE h = 4")? < FACTS / 2 + FACTS / 8);
     Ok(())
 }

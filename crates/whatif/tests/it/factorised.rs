@@ -4,9 +4,10 @@ use anyhow::{Context, Result};
 use bench::{Connection, Service};
 
 use crate::WHATIF;
-use crate::circuits::{comes_to_be_wired, terms_read};
+use crate::circuits::{analyzed, comes_to_be_wired, terms_read};
+use crate::governing::eventually;
 
-const FACTS: u64 = 60_000;
+pub const FACTS: u64 = 60_000;
 const SETTINGS: &str = "SET merge_limit_terms = 5000; SET long_scan_terms = 5000; SET level_cache = off";
 
 /// A table of facts `f`, and small tables around it. Thresholds are shrunk to suit their size, and only committed
@@ -14,6 +15,8 @@ const SETTINGS: &str = "SET merge_limit_terms = 5000; SET long_scan_terms = 5000
 pub struct Star {
     pub client: Connection,
     pub service: Service,
+    /// Whether a missing circuit will stay missing.
+    pub do_builds_stall: bool,
 }
 
 /// A value below `count` that looks random, and differs with the salt.
@@ -24,8 +27,17 @@ fn scattered(row: u64, salt: u64, count: u64) -> u64 {
 
 impl Star {
     pub fn on(nodes: usize) -> Result<Star> {
-        let service = Service::start(WHATIF, nodes)?;
-        let mut star = Star { client: service.connect(0)?, service };
+        Star::of(Service::start(WHATIF, nodes)?)
+    }
+
+    /// However late a shard's first holder is, no other is asked. That one would have no circuit.
+    pub fn without_hedges(nodes: usize, more_failpoints: &str) -> Result<Star> {
+        let failpoints = format!("peers::patient=return;{more_failpoints}");
+        Star::of(Service::start_in_with(&std::env::temp_dir(), WHATIF, nodes, &[("FAILPOINTS", &failpoints)])?)
+    }
+
+    fn of(service: Service) -> Result<Star> {
+        let mut star = Star { client: service.connect(0)?, service, do_builds_stall: false };
         let fact = |id| {
             let [a, b, h, x] =
                 [(1, 3000), (2, 200), (3, 24), (4, 1000)].map(|(salt, count)| scattered(id, salt, count));
@@ -62,7 +74,8 @@ impl Star {
         Ok(self.client.notices.iter().filter_map(|notice| notice.split_once(" terms for ")?.0.parse().ok()).collect())
     }
 
-    /// Holds the capture's answer, and that of a scan, to the query's on the changed tables. Gives the first lines of its explanation.
+    /// Holds three answers to the query's on the changed tables: the first, a scan's, and one that lacks no circuit. Gives the first lines
+    /// of the first one's explanation.
     pub fn ask(&mut self, query: &str, statements: &str) -> Result<String> {
         let scenario = format!("WHAT IF ({statements}) SELECT * FROM c");
         let rerun = self.client.execute(&format!("WHAT IF ({statements}) {query}"))?;
@@ -73,6 +86,13 @@ impl Star {
         let scanned = self.client.execute(&scenario)?;
         assert!(scanned.equals(&rerun, false), "by a scan: {statements}\n{scanned}\n{rerun}");
         self.client.execute("RESET circuits")?;
+        if !self.do_builds_stall {
+            eventually("no circuit is missing", || {
+                !analyzed(self, statements, "SELECT * FROM c").unwrap().contains("not built yet")
+            });
+            let wired = self.client.execute(&scenario)?;
+            assert!(wired.equals(&rerun, false), "by its circuits: {statements}\n{wired}\n{rerun}");
+        }
         Ok(explained.split("Stage").next().unwrap_or_default().into())
     }
 
@@ -222,8 +242,8 @@ fn a_patched_sum_shows_the_places_of_the_rows_that_are_left() -> Result<()> {
     let query = "SELECT h, sum(CASE WHEN id >= 1000 THEN 1 ELSE x * 0.000001 END)::text FROM f GROUP BY 1";
     star.capture(query, "DELETE FROM f")?;
     assert!(star.is_patched(query, "DELETE FROM f WHERE id IN (7, 4711)")?);
-    // Every group loses its longest values, and so is added up again.
-    comes_to_be_wired(&mut star, query, "DELETE FROM f WHERE id < 1000");
+    // Every group loses its longest values, and so is added up again, once.
+    assert!(terms_read(&comes_to_be_wired(&mut star, query, "DELETE FROM f WHERE id < 1000"))? < FACTS + 3000);
     Ok(())
 }
 

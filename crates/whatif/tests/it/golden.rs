@@ -14,3 +14,21 @@ fn golden_scripts() {
         .collect();
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
+
+/// There the shards' results come in any order.
+#[test]
+fn equal_values_have_one_spelling_on_several_nodes() -> anyhow::Result<()> {
+    let service = Service::start(WHATIF, 3)?;
+    bench::golden::run(&service, concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/equal_values.slt").as_ref())?;
+    let mut client = service.connect(0)?;
+    let rows = "SELECT id, CASE id % 2 WHEN 0 THEN '0' ELSE '-0' END::float8 AS x FROM generate_series(1, 20000) id";
+    client.execute(&format!("CREATE TABLE zeros DISTRIBUTED BY (id) AS {rows}"))?;
+    for allow in ["", "ALLOW (DELETE FROM zeros)"] {
+        client.execute(&format!("CREATE OR REPLACE CAPTURE c AS SELECT x, count(*) FROM zeros GROUP BY x {allow}"))?;
+        for (divisor, key) in [(2, "-0"), (3, "0"), (5, "0"), (7, "0")].repeat(30) {
+            let scenario = format!("WHAT IF (DELETE FROM zeros WHERE id % {divisor} = 0) SELECT x::text FROM c");
+            assert_eq!(client.execute(&scenario)?.golden_rows(), [[key]], "{scenario}");
+        }
+    }
+    Ok(())
+}

@@ -185,6 +185,12 @@ fn with_the_day_first_no_part_of_a_sweeps_text_becomes_a_date() {
         assert_eq!(node.run(&listed("2026-04-01")), "2026-04-01|Q2|0|Q2");
         assert_eq!(node.run(&listed("2026-04-01").replace("Q2", "18-25")), "2026-04-01|18-25|0|18-25");
         assert_says(node.run(&listed(ambiguous)), &["0A000", "DateStyle DMY"]);
+        assert_eq!(node.run(&listed("2026-04-01").replace("Q2", "01/04/2026")), "2026-04-01|01/04/2026|0|01/04/2026");
+        if !day.starts_with("split_part") {
+            for sql in [sweep("01/04/2026 to 02/04/2026"), listed("01/04/2026 to 02/04/2026")] {
+                assert_says(node.run(&sql), &["22007"]);
+            }
+        }
     }
 }
 
