@@ -75,7 +75,7 @@ impl Process {
         let exited = CancellationToken::new();
         let on_exit = exited.clone().drop_guard();
         let has_quit = Arc::new(AtomicBool::new(false));
-        let on_quit = has_quit.clone();
+        let (on_quit, log_file) = (has_quit.clone(), log_file(folder));
         // The signal for a parent's death is sent when the *thread* ends, so the child gets one of its own.
         std::thread::Builder::new().name("voter".into()).spawn(move || {
             let _on_exit = on_exit;
@@ -86,6 +86,15 @@ impl Process {
                     }
                 }
                 on_quit.store(child.wait()?.signal() != Some(Signal::SIGKILL as i32), Ordering::SeqCst);
+                // The next start empties that file.
+                if fs::read(log_file).is_ok_and(|said| is_too_old(&String::from_utf8_lossy(&said))) {
+                    let version = version();
+                    let version = version.split_whitespace().nth(2).unwrap_or_default();
+                    tracing::error!(
+                        "this node cannot vote: its etcd {version} is older than the version that the catalog has reached, \
+                         and writes may stop for want of voters. Install the other nodes' version of etcd here"
+                    );
+                }
                 Ok(())
             });
             supervised.unwrap_or_else(|error| tracing::error!(%error, "{PROGRAM} could not be run"));
@@ -119,6 +128,16 @@ fn program() -> Command {
         command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
     }
     command
+}
+
+/// What `etcd --version` says.
+fn version() -> String {
+    String::from_utf8_lossy(&program().arg("--version").output().map(|output| output.stdout).unwrap_or_default()).into()
+}
+
+/// A catalog takes the version of its oldest voter, and never goes back. An older etcd then exits with one of these.
+fn is_too_old(said: &str) -> bool {
+    ["invalid downgrade", "incompatible with current running cluster"].iter().any(|words| said.contains(words))
 }
 
 /// etcd 3.6 renamed it. `version` is what `etcd --version` says.
@@ -170,8 +189,7 @@ fn command(folder: &Path, address: &Address, connections: &Connections, start: &
             command.arg(format!("{side}client-cert-auth=true"));
         }
         // The authority is proof enough, and a packet's source need not be the address that a node goes by.
-        let version = program().arg("--version").output().map(|output| output.stdout).unwrap_or_default();
-        command.arg(flag_to_skip_peers_names(&String::from_utf8_lossy(&version)));
+        command.arg(flag_to_skip_peers_names(&version()));
     }
     let log = File::create(log_file(folder))?;
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
