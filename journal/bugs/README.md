@@ -1,6 +1,7 @@
 # Every known bug
 
 Each has a page: how it showed, its cause, its fix and its test. 1181 are mended, and 49 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1185 are mended, and 49 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -887,6 +888,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1181 are mended
 | [Every write waited for two nodes behind one firewall](every_write_waits_for_two_nodes_behind_one_firewall.md) |  |
 | [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) |  |
 | [While S3 does not answer, no timeout or cancel stops a `COPY … TO`](export_to_a_silent_store_cannot_be_stopped.md) |  |
+| [An export that fails leaves its parts on S3](failed_upload_leaves_its_parts_on_s3.md) | The abort is sent beside the error, and no longer before it. A node that dies still leaves its parts. |
 | [One false alarm made a shuffle wait for a stalled disk](false_alarm_brings_back_a_stalled_disk.md) | 200 ms for each fault past the second. |
 | [On slow disks, a shuffle was refused for one lost node](false_alarms_use_up_a_shuffles_attempts.md) | After four alarms, a shuffle that cannot succeed is refused two attempts later. |
 | [A node that nobody had retired exited with success, as if it had been](forgotten_node_exits_as_retired.md) |  |
@@ -921,6 +923,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1181 are mended
 | [Whole folders at new addresses can neither start nor be recovered](no_restore_at_new_addresses.md) |  |
 | [SIGHUP ended a node, and systemd did not start it again](node_stays_down_after_a_sighup.md) | A node that was started in a terminal outlasts it. |
 | [Many nodes that start at once keep the first voter from adding a second](nodes_that_start_at_once_never_form.md) | One more hop on each call to the catalog. |
+| [An older etcd on some nodes stops the cluster, and no log says why](older_etcd_on_some_nodes_stops_the_cluster.md) | Such a node still cannot vote, and only its own log says so. On three nodes, writes get `WI002` until its etcd is replaced. |
 | [One damaged inode among a node's segments keeps it from starting](one_bad_inode_keeps_a_node_from_starting.md) |  |
 | [One cut link makes every write at one of its ends take 7 to 17 s](one_cut_link_slows_every_write_at_its_ends.md) | For the seconds until a dead node is marked down, each small request to it is sent three times. |
 | [One full disk stops the schedules of its node's captures, and nothing says so](one_full_disk_stops_schedules_in_silence.md) | Such a capture is 15 s late. One that fails everywhere is tried by up to three nodes, each less and less often. |
@@ -960,6 +963,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1181 are mended
 | [A declared scenario with a subquery waited 8 s for two silent nodes](scenario_with_subquery_waits_for_a_silent_node.md) | A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to three times. |
 | [A schedule stops if its node steps aside during a refresh, and its table keeps being written](schedule_stops_behind_a_limping_nodes_refresh.md) | A statement that writes to a scheduled capture through a limping node may have to start again. |
 | [Each scrape of `/metrics` made every node list its segments](scrapes_make_every_node_list_its_segments.md) | Three metrics may be 5 s old. One new request, without which a node asks as before. |
+| [A few seconds of S3's status 500 fail a load](seconds_of_s3_errors_fail_a_load.md) | A store that answers 500 for good keeps a statement for three minutes. |
 | [On three nodes in three zones, the loss of one has every query that shuffles refused, after 50 s](shuffle_is_refused_on_three_nodes_with_one_down.md) |  |
 | [On a busy cluster, a shuffle could be refused for two full disks](shuffle_refused_for_full_disks_on_a_busy_cluster.md) |  |
 | [A shuffle can take ten seconds to notice a fault](shuffle_takes_ten_seconds_to_notice_a_fault.md) | A node that answers no ping for a second, or gets no write done for three, may cost a young round, twice at most in one shuffle. Rounds of over 150 ms cause pings and synced probes. |
@@ -991,6 +995,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1181 are mended
 | [A manifest whose copies gave read errors was called lost](unreadable_manifest_is_called_lost.md) | A new request. An older node refuses it, so nothing is called lost until all are upgraded. A manifest whose last file can never be read again stops listings and `DROP`, on a lone node too, until an operator deletes that file. |
 | [A limping node's `UPDATE` holds up that table's writes on all nodes](update_on_a_limping_node_holds_up_its_table.md) | The limping node's own update of a busy table took 138 s. |
 | [Nodes that were upgraded together logged that their sound catalog is damaged](upgrade_logs_that_the_catalog_is_damaged.md) |  |
+| [An export to S3 fails over a slow link](upload_to_s3_fails_on_a_slow_link.md) | A store that takes a whole part and then stays silent keeps it for eleven minutes, and it is not sent again. |
 | [On six nodes with one dead, a voter that is retired never leaves, and nothing says what it waits for](voter_never_retires_beside_a_dead_node.md) | The catalog then has four voters until a node comes, as health shows. |
 | [A voter whose own file system stalls counts as sound](voter_on_a_stalled_file_system_counts_as_sound.md) |  |
 | [Disks that filled just as a file of the voters' logs ended made them all exit](voters_all_outgrow_a_log_file_at_once.md) | 77 MB on a voter's disk, if that has under 8 GiB free. |
@@ -1022,6 +1027,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1181 are mended
 | [A `BACKUP` failed if one node had the folder mounted read-only](backup_fails_beside_a_read_only_mount.md) | An archive that fails for all is tried once more before the statement fails. |
 | [A `BACKUP` whose key may list and write, but not read, fails](backup_needs_to_read_its_bucket.md) | Such a key cannot check the files that the archive has, so each backup writes them all again. |
 | [A `SELECT` with neither columns nor `FROM` was a syntax error](bare_select_is_a_syntax_error.md) |  |
+| [A bucket in a second region cannot be used](bucket_in_a_second_region_cannot_be_used.md) | One refused request for each such bucket and node. |
+| [A bucket with Object Lock takes no backup](bucket_with_object_lock_takes_no_backup.md) | A `PUT` that gets 400 for another reason is sent twice. |
 | [On a node with little memory, a lone statement could be refused for what caches held](caches_do_not_give_way.md) |  |
 | [A capture's plan doubled with each `coalesce`](capture_doubles_with_each_coalesce.md) | Past that size its operands are kept in the terms' keys. |
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,10 +10,9 @@ use exact::{Error, Result};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredentialProvider};
-use object_store::buffered::BufWriter;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider};
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::path::Path as Key;
 use object_store::{
@@ -23,16 +21,13 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use scheduler::await_store;
-use tokio::time::Instant;
 
+use super::requests::{self, Signing};
 use super::selection::Selection;
-use super::{Content, File, Glob, Listing, NO_SUCH_FILE, Stores, odd_keys, refusal, table_folders, unreadable};
+use super::{Content, File, Glob, Listing, NO_SUCH_FILE, Stores, Upload, odd_keys, refusal, table_folders, unreadable};
 
 const MAX_CLIENTS: usize = 64;
-/// S3 asks its clients to slow down while it scales up, for far longer than the library's ten tries last.
-const THROTTLING_PATIENCE: Duration = Duration::from_secs(180);
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const MAX_PAUSE: Duration = Duration::from_secs(5);
+const DEFAULT_REGION: &str = "us-east-1";
 
 /// A node's clients, by the names of their buckets. Each keeps its connections and its credentials.
 #[derive(Default)]
@@ -47,7 +42,8 @@ impl Buckets {
             return Ok(known.clone());
         }
         // The library looks for them only on behalf of a client.
-        let unused = s3.clone().with_bucket_name("unused").with_s3_express(false).with_http_connector(StrictConnector);
+        let unused =
+            s3.clone().with_bucket_name("unused").with_s3_express(false).with_http_connector(StrictConnector(None));
         let found = unused.build().map_err(unreadable)?.credentials().clone();
         Ok(self.credentials.get_or_init(|| found).clone())
     }
@@ -62,7 +58,10 @@ impl Bucket {
         if let Some(client) = clients.get(name) {
             return Ok(Bucket(client.clone()));
         }
-        let store = stores.s3.clone().with_bucket_name(name).with_http_connector(StrictConnector);
+        let region = stores.s3.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or(DEFAULT_REGION.into());
+        let credentials = stores.aws_credentials()?;
+        let store = stores.s3.clone().with_bucket_name(name).with_region(&region).with_credentials(credentials.clone());
+        let store = store.with_http_connector(StrictConnector(Some(Signing { region, credentials })));
         let client = store.build().map_err(unreadable)?;
         if clients.len() == MAX_CLIENTS {
             clients.clear();
@@ -199,10 +198,8 @@ impl Bucket {
         self.0.delete(&Key::parse(key)?).await
     }
 
-    pub fn writer(self, key: &str) -> object_store::Result<BufWriter> {
-        /// Each is 10 MiB.
-        const PARTS_AT_ONCE: usize = 4;
-        Ok(BufWriter::new(Arc::new(self.0), Key::parse(key)?).with_max_concurrency(PARTS_AT_ONCE))
+    pub fn upload(self, key: &str) -> object_store::Result<Upload> {
+        Ok(Upload::new(self.0, Key::parse(key)?))
     }
 
     pub(super) fn object(self, file: &File) -> Result<Object> {
@@ -316,11 +313,11 @@ impl Content for Object {
 }
 
 #[derive(Debug)]
-struct StrictConnector;
+struct StrictConnector(Option<Signing>);
 
 impl HttpConnector for StrictConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Strict(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(Strict(requests::client(options, self.0.clone())?)))
     }
 }
 
@@ -329,21 +326,6 @@ impl HttpConnector for StrictConnector {
 #[derive(Debug)]
 struct Strict(HttpClient);
 
-impl Strict {
-    async fn execute_patiently(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let (deadline, mut pause) = (Instant::now() + THROTTLING_PATIENCE, FIRST_PAUSE);
-        loop {
-            let response = self.0.execute(request.clone()).await?;
-            if !matches!(response.status().as_u16(), 429 | 503) || Instant::now() > deadline {
-                return Ok(response);
-            }
-            drop(response);
-            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-            pause = MAX_PAUSE.min(2 * pause);
-        }
-    }
-}
-
 #[async_trait]
 impl HttpService for Strict {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -351,7 +333,7 @@ impl HttpService for Strict {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let range = request.headers().get("range").and_then(|range| range.to_str().ok()).map(str::to_owned);
         let token = refusal::token_of(&request);
-        let response = await_store(self.execute_patiently(request)).await?;
+        let response = await_store(self.0.execute(request)).await?;
         if !response.status().is_success() {
             return Ok(refusal::cut(response, token.as_deref()).await);
         }

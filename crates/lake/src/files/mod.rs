@@ -9,8 +9,10 @@ mod local;
 mod odd_keys;
 mod paths;
 mod refusal;
+mod requests;
 mod selection;
 mod table_folders;
+mod upload;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -32,6 +34,7 @@ use self::paths::Glob;
 pub use self::paths::{folder_value, folder_values};
 pub(crate) use self::selection::MAX_FILES;
 pub use self::selection::is_never_empty;
+pub use self::upload::Upload;
 use crate::rest_catalog::Catalogs;
 
 /// A file cannot be had, or is not the one that was listed.

@@ -76,7 +76,7 @@ impl Shelf {
         let pieces = stream::iter([Ok(content.clone())]).boxed();
         match &self.0 {
             Place::Bucket(bucket, prefix) if overwrites => {
-                upload(bucket.clone().writer(&format!("{prefix}{key}")).map_err(failed)?, pieces, || Ok(()))
+                upload(bucket.clone().upload(&format!("{prefix}{key}")).map_err(failed)?, pieces, || Ok(()))
                     .await
                     .map(|()| true)
             }

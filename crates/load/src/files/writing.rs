@@ -10,11 +10,9 @@ use dataflow::Priority;
 use exact::{Code, Error, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use lake::files::{Bucket, allowed, blocking, on_s3};
+use lake::files::{Bucket, Upload, allowed, blocking, on_s3};
 use language::Format;
-use object_store::buffered::BufWriter;
 use statement::Call;
-use tokio::io::AsyncWriteExt;
 use tokio_util::either::Either;
 use tokio_util::io::{ReaderStream, StreamReader};
 
@@ -56,7 +54,7 @@ pub async fn write_file(
             interrupt.return_from_commit();
             Ok(())
         };
-        return pool.spawn(upload(bucket.writer(key).map_err(failed)?, content, commit)).await;
+        return pool.spawn(upload(bucket.upload(key).map_err(failed)?, content, commit)).await;
     }
     let (folders, folder) = (loader.loads.origins.export_folders.clone(), format!("{folder}/"));
     let folder = blocking(move || allowed(&folders, Path::new(&folder))).await.map_err(|error| {
@@ -102,22 +100,15 @@ fn compressed(name: &str, content: Content) -> Content {
 
 /// `commit` has the last word before the file appears.
 pub(super) async fn upload(
-    mut writer: BufWriter,
+    mut object: Upload,
     mut content: Content,
     commit: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
-    let writing = async {
-        while let Some(bytes) = content.try_next().await? {
-            writer.put(bytes).await.map_err(failed)?;
-        }
-        commit()
-    };
-    if let Err(error) = writing.await {
-        // The parts that are left if this fails are no file that anyone could read.
-        _ = writer.abort().await;
-        return Err(error);
+    while let Some(bytes) = content.try_next().await? {
+        object.put(bytes).await.map_err(failed)?;
     }
-    writer.shutdown().await.map_err(|cause| cause.downcast().map_or_else(failed, refused_or_unsure))
+    commit()?;
+    object.finish().await.map_err(refused_or_unsure)
 }
 
 /// Until it is whole, its name starts with a dot, and it goes when it is dropped. `commit` is as for [`upload`].

@@ -14,6 +14,7 @@ mod names;
 mod node;
 mod overlaps;
 mod pairs;
+mod real_stores;
 mod sessions;
 mod tables;
 mod transactions;
