@@ -31,7 +31,7 @@ TARGETS_MS = {"everyday": 25, "quotes": 50, "others": 300, "every_term": 1000, "
               "programs": 1000, "writes": 15_000, "freshness": 60_000}
 UPKEEP = ("writes", "freshness")
 COUNTERS = ["shed", "repeats", "terms_read_bytes", "cache_fills", "cached_levels", "refreshes", "repaired_bytes",
-            "circuit_builds", "circuit_runs", "booked_microseconds", "gate_silences"]
+            "circuit_builds", "circuit_evictions", "circuit_runs", "booked_microseconds", "gate_silences"]
 #: The driver moves 20 customers a batch, who are on one node in fifty among a thousand.
 DRIVER = ("import runpy, scale.hour.feed as feed; feed.MOVES_A_BATCH = 1; "
           "runpy.run_module('scale.hour', run_name='__main__')")

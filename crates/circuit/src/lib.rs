@@ -85,7 +85,18 @@ pub struct Circuit {
 impl Circuit {
     /// For an open plan whose baseline has these values of the parameters. It fails if the plan does there, or does not fit.
     pub fn build(open: &Plan, parameters: &[Value], leaves: &Inputs, limits: Limits) -> Result<Circuit> {
-        wire::build(open, Edits { parameters: parameters.to_vec(), ..Edits::default() }, leaves, limits)
+        Circuit::build_within(open, parameters, leaves, limits, limits.memory_bytes)
+    }
+
+    /// The same, but it sorts no terms that would have it keep more than so much.
+    pub fn build_within(
+        open: &Plan,
+        parameters: &[Value],
+        leaves: &Inputs,
+        limits: Limits,
+        kept_bytes: usize,
+    ) -> Result<Circuit> {
+        wire::build(open, Edits { parameters: parameters.to_vec(), ..Edits::default() }, leaves, limits, kept_bytes)
     }
 
     /// The rows of [`Edits::fill`]. The stored terms among the `leaves` must be those that it was built from, in the same order.

@@ -37,6 +37,7 @@ pub struct Wirer<'a> {
     leaves: &'a Inputs,
     pub fresh: Fresh,
     limits: Limits,
+    kept_bytes: usize,
     pub parts: Vec<SharedPart>,
     pub indexes: Vec<KnownIndex>,
     /// Plans that have been wired with these columns for a rule which then did not fit, and are about to be asked for again.
@@ -54,11 +55,12 @@ pub struct Stream {
     pub within: Option<Within>,
 }
 
-pub fn build(open: &Plan, baseline: Edits, leaves: &Inputs, limits: Limits) -> Result<Circuit> {
+pub fn build(open: &Plan, baseline: Edits, leaves: &Inputs, limits: Limits, kept_bytes: usize) -> Result<Circuit> {
     let mut fresh = Fresh::after([open]);
     let plan = open.clone().rewrite(&mut |plan| Ok(without_distinct(&plan, &mut fresh)?.unwrap_or(plan)))?;
     let ((plan, parts), indexes, waiting) = (without_copies(with_ranks_tested_early(plan)), vec![], vec![]);
-    let mut wirer = Wirer { nodes: vec![], baseline: &baseline, leaves, fresh, limits, parts, indexes, waiting };
+    let mut wirer =
+        Wirer { nodes: vec![], baseline: &baseline, leaves, fresh, limits, kept_bytes, parts, indexes, waiting };
     let result = wirer.in_order(&plan, &plan.columns().into_iter().collect())?.keep(plan.columns());
     Ok(Circuit { nodes: wirer.nodes, result, fresh: wirer.fresh, baseline })
 }
@@ -311,9 +313,9 @@ impl Wirer<'_> {
             input = self.by_units(input, keys, false);
         }
         let Some(unit) = input.within.as_ref().map(|within| within.key) else {
-            let Stream { plan, passes, .. } = input;
+            let (Stream { plan, passes, .. }, kept_bytes) = (input, self.kept_bytes);
             let (table, mut groups, sorted) =
-                self.at_baseline(|scene| Groups::build(plan.clone(), (keys, aggregates), passes, scene))?;
+                self.at_baseline(|scene| Groups::build(plan.clone(), (keys, aggregates), passes, kept_bytes, scene))?;
             sorted.into_iter().for_each(|(id, node)| self.nodes[id] = node);
             self.at_baseline(|scene| groups.slice(scene))?;
             let plan = plan.aggregate(keys.to_vec(), aggregates.to_vec());

@@ -353,6 +353,13 @@ impl Cluster {
         (0..view.map.shard_count()).filter_map(|shard| Some((shard, place(shard)?))).collect()
     }
 
+    /// The shards of which this node is the first holder that is up. It is asked for others only in place of one that lags.
+    pub fn shards_asked_first(&self) -> Vec<Shard> {
+        let view = self.node.catalog.view();
+        let first = |shard| view.map.holders(shard).iter().copied().find(|node| view.map.members[node].is_up());
+        (0..view.map.shard_count()).filter(|shard| view.me.is_some() && first(*shard) == view.me).collect()
+    }
+
     /// Returns when names or placement may have changed since it last returned. For one caller only.
     pub async fn changed(&self) {
         self.node.catalog.changed.notified().await;

@@ -79,9 +79,21 @@ struct State {
 struct Entry {
     value: Arc<dyn Any + Send + Sync>,
     bytes: usize,
-    used: Instant,
+    used: Use,
+}
+
+/// A value's latest use. The lesser goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Use {
     /// False for one that was made ahead, until it is used.
-    is_wanted: bool,
+    pub is_wanted: bool,
+    pub at: Instant,
+}
+
+impl Use {
+    pub fn now(is_wanted: bool) -> Use {
+        Use { is_wanted, at: Instant::now() }
+    }
 }
 
 fn slot<T: 'static>(key: &Key) -> Slot {
@@ -113,23 +125,16 @@ impl Cache {
         self.quota_bytes
     }
 
-    /// What a value can have without displacing any that was used in the last while. One that `is_wanted` displaces all that are not.
-    pub(crate) fn spare_bytes(&self, lately: Duration, is_wanted: bool) -> usize {
-        let state = self.state.lock();
-        let stays = |entry: &&Entry| entry.used.elapsed() < lately && (entry.is_wanted || !is_wanted);
-        (self.quota_bytes / 8 * 7).saturating_sub(state.entries.values().filter(stays).map(|entry| entry.bytes).sum())
-    }
-
     pub fn get<T: Send + Sync + 'static>(&self, key: &Key) -> Option<Arc<T>> {
         let mut state = self.state.lock();
         let entry = state.entries.get_mut(&slot::<T>(key))?;
-        (entry.used, entry.is_wanted) = (Instant::now(), true);
+        entry.used = Use::now(true);
         Some(entry.value())
     }
 
-    /// The same, and whether it is wanted. This counts as no use of it.
-    pub(crate) fn peek<T: Send + Sync + 'static>(&self, key: &Key) -> Option<(Arc<T>, bool)> {
-        self.state.lock().entries.get(&slot::<T>(key)).map(|entry| (entry.value(), entry.is_wanted))
+    /// The same, and its latest use. This counts as no use of it.
+    pub(crate) fn peek<T: Send + Sync + 'static>(&self, key: &Key) -> Option<(Arc<T>, Use)> {
+        self.state.lock().entries.get(&slot::<T>(key)).map(|entry| (entry.value(), entry.used))
     }
 
     /// A manifest's values of one type. This counts as no use of them.
@@ -146,19 +151,25 @@ impl Cache {
     }
 
     pub(crate) fn all_keyed<T: Send + Sync + 'static>(&self) -> Vec<(Key, Arc<T>)> {
+        self.all_with_uses().into_iter().map(|(key, value, _)| (key, value)).collect()
+    }
+
+    pub(crate) fn all_with_uses<T: Send + Sync + 'static>(&self) -> Vec<(Key, Arc<T>, Use)> {
         let state = self.state.lock();
         let entries = state.entries.iter().filter(|((ty, ..), _)| *ty == TypeId::of::<T>());
         entries
-            .map(|((_, manifest, digest), entry)| (Key { manifest: *manifest, digest: *digest }, entry.value()))
+            .map(|((_, manifest, digest), entry)| {
+                (Key { manifest: *manifest, digest: *digest }, entry.value(), entry.used)
+            })
             .collect()
     }
 
     /// Keeps a value that holds so many bytes, in place of any other.
     pub fn insert<T: Send + Sync + 'static>(&self, key: Key, value: Arc<T>, bytes: usize) {
-        self.insert_as(key, value, bytes, true);
+        self.insert_as(key, value, bytes, Use::now(true));
     }
 
-    pub(crate) fn insert_as<T: Send + Sync + 'static>(&self, key: Key, value: Arc<T>, bytes: usize, is_wanted: bool) {
+    pub(crate) fn insert_as<T: Send + Sync + 'static>(&self, key: Key, value: Arc<T>, bytes: usize, used: Use) {
         let bytes = bytes + ENTRY_BYTES;
         if bytes > self.quota_bytes {
             return;
@@ -169,7 +180,7 @@ impl Cache {
             // With some room to spare, so that not every value has all the others sorted.
             state.shrink_to((self.quota_bytes / 8 * 7).saturating_sub(bytes));
         }
-        state.entries.insert(slot::<T>(&key), Entry { value, bytes, used: Instant::now(), is_wanted });
+        state.entries.insert(slot::<T>(&key), Entry { value, bytes, used });
         state.count(bytes, None);
         if !state.current.contains(&key.manifest) {
             self.doubted.notify_one();
@@ -178,6 +189,11 @@ impl Cache {
 
     pub fn remove<T: 'static>(&self, key: &Key) {
         self.state.lock().remove(&slot::<T>(key));
+    }
+
+    /// The same, for want of room.
+    pub(crate) fn evict<T: 'static>(&self, key: &Key) {
+        self.state.lock().evict(&slot::<T>(key));
     }
 
     /// The value, made now if need be. `make` also tells its bytes. Of several callers at once, only one makes it.
@@ -229,7 +245,7 @@ impl Cache {
     /// Lets go of all but these manifests' values, and of those that have long been idle.
     pub(crate) fn keep_only(&self, current: HashSet<Segment>) {
         let mut state = self.state.lock();
-        let goes = |(slot, entry): &(&Slot, &Entry)| !current.contains(&slot.1) || entry.used.elapsed() > IDLE_MAX;
+        let goes = |(slot, entry): &(&Slot, &Entry)| !current.contains(&slot.1) || entry.used.at.elapsed() > IDLE_MAX;
         for slot in Vec::from_iter(state.entries.iter().filter(goes).map(|(slot, _)| *slot)) {
             state.remove(&slot);
         }
@@ -248,15 +264,18 @@ impl State {
         self.count(0, gone);
     }
 
+    fn evict(&mut self, slot: &Slot) {
+        self.remove(slot);
+        metrics::counter!(self.metrics[1]).increment(1);
+    }
+
     fn shrink_to(&mut self, bytes_max: usize) {
-        let mut newest_first =
-            Vec::from_iter(self.entries.iter().map(|(slot, entry)| ((entry.is_wanted, entry.used), *slot)));
+        let mut newest_first = Vec::from_iter(self.entries.iter().map(|(slot, entry)| (entry.used, *slot)));
         newest_first.sort_unstable_by(|a, b| b.cmp(a));
         while self.bytes > bytes_max
             && let Some((_, slot)) = newest_first.pop()
         {
-            self.remove(&slot);
-            metrics::counter!(self.metrics[1]).increment(1);
+            self.evict(&slot);
         }
     }
 }

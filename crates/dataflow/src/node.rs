@@ -20,7 +20,7 @@ use crate::open_terms::OpenTerms;
 use crate::pools::{PriorityPools, Queue};
 use crate::stand_in::StandIns;
 use crate::warm::Asked;
-use crate::wired::Companies;
+use crate::wired::{Companies, Room};
 
 /// That one node coordinates. Each has every node hold up to an eighth of its memory.
 const MAX_SHUFFLES: usize = 2;
@@ -60,6 +60,7 @@ pub struct Node {
     pub reservations: Arc<tables::Reservations>,
     pub(crate) asked: Asked,
     pub(crate) companies: Companies,
+    pub(crate) room: Room,
     pub(crate) table_executor: table_executor::Executor,
     pub(crate) open_terms: OpenTerms,
     pub(crate) shuffles: Queue,
@@ -86,6 +87,7 @@ impl Node {
             reservations: Arc::default(),
             asked: Asked::default(),
             companies: Companies::default(),
+            room: Room::new(share(4), cores),
             table_executor: table_executor::Executor::new(share(5), scratch)?,
             open_terms: OpenTerms::new(share(6)),
             shuffles: Queue::new(
@@ -114,6 +116,9 @@ impl Node {
 impl scheduler::Caches for Node {
     fn give_way(&self, bytes: usize) -> usize {
         let freed_bytes = self.open_terms.give_way(bytes);
+        if freed_bytes < bytes {
+            self.room.note_pressure();
+        }
         let further =
             |freed: usize, cache: &Cache| freed + if freed < bytes { cache.give_way(bytes - freed) } else { 0 };
         [&self.circuits, &self.cache].into_iter().fold(freed_bytes, further)

@@ -2,10 +2,10 @@
 //!
 //! | They are built | By | Where |
 //! |---|---|---|
-//! | after a capture's or a refresh's commit | the node that committed | everywhere |
-//! | when a node makes a capture warm, as after a restart | that node | its own |
+//! | after the commit of a capture that is made afresh | the node that committed | everywhere |
+//! | when a node makes a capture warm, as after a refresh or a restart | that node | its own |
 //! | with a level that is made on demand | the node that makes it | everywhere |
-//! | once a scenario has had to do without one, or has found it worn | its coordinator | everywhere |
+//! | once a holder has had to do without one and has room, or has found it worn | the scenario's coordinator | everywhere |
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -196,10 +196,13 @@ pub(crate) fn build_later(dataflow: Dataflow, name: String) -> Progress {
             let _building = building;
             let Some(Capture { polynomials, .. }) = Capture::of(&found.entry)? else { return Ok(()) };
             let tables = |id| polynomials.input(&found, id);
-            if let Some(_following) = following {
-                build_circuits(&dataflow, &found, &polynomials.content, &tables, Extent::Followed).await?;
-            }
-            prepare(&dataflow, &found, &polynomials.content, &tables).await
+            let Some(following) = following else {
+                return prepare(&dataflow, &found, &polynomials.content, &tables).await;
+            };
+            build_circuits(&dataflow, &found, &polynomials.content, &tables, Extent::Followed).await?;
+            drop(following);
+            // The other nodes see to theirs when they hear of it.
+            build_circuits(&dataflow, &found, &polynomials.content, &tables, Extent::Here).await
         };
         Chore::new(&node, key, work).begin();
         Ok(())

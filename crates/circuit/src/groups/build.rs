@@ -20,16 +20,19 @@ use crate::values::{index, look_up};
 
 /// About what it takes to know a term's group.
 const NUMBERING_BYTES: usize = 3;
+/// Hardly any leaf has less for a term.
+const LEAF_BYTES_MIN: usize = 2;
 
 /// Nodes of terms, each of which is to take the place of one that has been sorted.
 type SortedNodes = Vec<(NodeId, Node)>;
 
 impl Groups {
-    /// `input` is the plan that the passes were cut from.
+    /// `input` is the plan that the passes were cut from. Their terms are sorted only if the circuit then stays within `kept_bytes`.
     pub fn build(
         input: Plan,
         (keys, aggregates): (&[Column], &[Measure]),
         passes: Vec<Pass>,
+        kept_bytes: usize,
         scene: &mut Scene,
     ) -> Result<(Table, Groups, SortedNodes)> {
         let (mut measures, mut counts) = (aggregates.to_vec(), vec![]);
@@ -58,13 +61,13 @@ impl Groups {
         let sizes = Integers::of(&table.vector(measures[measures.len() - 1].0)).expect("they are counts");
         let rows = sizes.values.iter().sum::<i64>() as usize;
         let mut groups = Groups { keys, measures, counts, table, index, passes: vec![], sizes: vec![], rows };
-        let sorted = groups.number(passes, scene)?;
+        let sorted = groups.number(passes, kept_bytes, scene)?;
         groups.table = tidied(groups.table);
         Ok((groups.table.project(&columns), groups, sorted))
     }
 
     /// Sorts the terms, and numbers the groups so that neighbouring rows add to neighbouring totals.
-    fn number(&mut self, mut passes: Vec<Pass>, scene: &mut Scene) -> Result<SortedNodes> {
+    fn number(&mut self, mut passes: Vec<Pass>, kept_bytes: usize, scene: &mut Scene) -> Result<SortedNodes> {
         let (count, thresholds) = (self.table.rows as u32, scene.thresholds());
         let keys = Vec::from_iter(self.keys.iter().map(|key| Expr::from(*key)));
         let (mut order, mut renumbered) = (vec![], vec![ABSENT; count as usize]);
@@ -95,14 +98,16 @@ impl Groups {
             let readers = passes.iter().flat_map(Pass::nodes).chain(others.flat_map(|it| it.inputs.clone()));
             let is_own = readers.filter(|input| *input == id).count() == 1;
             let dropped = verdicts[at].as_ref().map(|(_, own)| &own[..]);
-            let sorted = if is_own { Leaf::sort(&passes[at], &self.keys, groups, dropped, scene)? } else { None };
             // A circuit that lends its terms is better than one that does not fit.
             let others = scene.nodes.iter().chain(nodes.iter().map(|(_, node)| node)).map(Node::size_bytes);
             let taken = others.sum::<usize>() + self.table.size_bytes() + self.size_bytes() + passes[at].size_bytes();
-            let fits = |own: &Sorted| {
-                taken + own.leaf.size_bytes() + own.leaf.rows() * NUMBERING_BYTES <= scene.runner.limits.memory_bytes
-            };
-            let Some(sorted) = sorted.filter(fits) else { continue };
+            let rows = scene.nodes[id].rows();
+            let fits = |leaf_bytes: usize| taken + leaf_bytes + rows * NUMBERING_BYTES <= kept_bytes;
+            if !is_own || !fits(rows * LEAF_BYTES_MIN) {
+                continue;
+            }
+            let sorted = Leaf::sort(&passes[at], &self.keys, groups, dropped, scene)?;
+            let Some(sorted) = sorted.filter(|own: &Sorted| fits(own.leaf.size_bytes())) else { continue };
             for probe in passes[at].steps.iter_mut().filter_map(|step| step.probe.as_mut()) {
                 let right_rows = scene.nodes[probe.right].rows();
                 probe.link =

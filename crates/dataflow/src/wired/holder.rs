@@ -1,4 +1,4 @@
-//! An open stage on the node that runs it: finding, building and asking its circuits.
+//! An open stage on the node that runs it: finding and asking its circuits.
 //!
 //! Each pass of a circuit has a fixed cost, so one circuit serves a whole run of shards. A request's shards are divided into the runs that
 //! have a circuit here, and the rest. So a node that takes over some shards of another keeps what it has for its own.
@@ -11,8 +11,7 @@ use bytes::Bytes;
 use circuit::Report;
 use cluster::Shard;
 use exact::{Cause, Code, Result};
-use fallback::Fallback;
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,8 +19,8 @@ use term_executor::{Answer, Limits, Trace};
 
 use super::Unwired;
 use super::company::{Company, Shared};
-use super::kept::{Kept, StageKey, Standing, forebears, is_wanted, kin, room_bytes, standing};
-use super::ready::Ready;
+use super::kept::{Kept, StageKey, Standing, kin, standing};
+use super::upkeep::{Lack, Run};
 use crate::budget::Held;
 use crate::cache::Key;
 use crate::cached::Piece;
@@ -31,8 +30,6 @@ use crate::step::{Started, Step};
 
 /// A node's shards get a further circuit, and so a further core, for each so many terms.
 const RUN_TERMS_MIN: u64 = 250_000;
-/// While it is built, a circuit may take so many times what it is to keep.
-const BUILDING_TIMES: usize = 3;
 /// However far the thresholds shrink, a scenario has this much memory in a circuit.
 const ANSWER_BYTES_MIN: usize = 256 << 10;
 
@@ -84,8 +81,8 @@ pub struct Tally {
     pub refused: u32,
     /// How many terms refreshes have changed since the circuits were built.
     pub behind: u64,
-    /// Whether one asks to be built again.
-    pub is_worn: bool,
+    /// Whether a holder would build one: it lacks it and has room, or it is worn.
+    pub asks_building: bool,
     pub report: Report,
     /// Of the scans.
     pub trace: Trace,
@@ -103,7 +100,7 @@ impl Tally {
         self.missing += other.missing;
         self.refused += other.refused;
         self.behind += other.behind;
-        self.is_worn |= other.is_worn;
+        self.asks_building |= other.asks_building;
         self.report.add(other.report);
         self.trace.add(other.trace);
     }
@@ -141,9 +138,12 @@ impl Wire {
         let (Some(stage), circuits) = (self.key, &step.dataflow.node.circuits) else {
             return Ok(Some(Unwired::Needless));
         };
-        Ok(match standing(circuits, &self.key_for(stage, step, shards)?.0) {
+        let run = Run { step, stage, shards, key: self.key_for(stage, step, shards)?.0 };
+        Ok(match standing(circuits, &run.key) {
             Standing::Ready(_) => None,
-            Standing::Missing => kin(circuits, &stage, shards).is_empty().then_some(Unwired::NotBuilt),
+            Standing::Missing if !kin(circuits, &stage, shards).is_empty() => None,
+            Standing::Missing if run.note_scan() == Lack::Room => Some(Unwired::TooLarge),
+            Standing::Missing => Some(Unwired::NotBuilt),
             Standing::Refused(reason) => Some(reason),
         })
     }
@@ -180,25 +180,31 @@ impl Wire {
         permit: Option<&Permit>,
     ) -> Result<Option<Answer>> {
         let (key, cached) = self.key_for(stage, step, shards)?;
-        let mut standing = standing(&step.dataflow.node.circuits, &key);
+        let (run, mut standing) = (Run { step, stage, shards, key }, standing(&step.dataflow.node.circuits, &key));
         if matches!(standing, Standing::Missing) && stage.lineage.is_some() {
-            standing = self.follow((stage, key), step, shards, permit).boxed().await?;
+            standing = run.follow(self.aim, permit).boxed().await?;
         }
-        if matches!(self.aim, Aim::Build { .. })
-            && wants_building(&standing, is_wanted(&step.dataflow.node.circuits, &key))
-        {
-            standing = self.build((stage, key), step, shards, cached.clone()).boxed().await?;
+        if let Aim::Build { is_wanted, .. } = self.aim {
+            standing = run.build(is_wanted, &self.edits, cached.clone()).boxed().await?;
         }
         let ready = match standing {
             _ if matches!(self.aim, Aim::Follow | Aim::Build { is_read: false, .. }) => {
                 return Ok(Some(Answer { batch: batch_of(&step.types(), &[]), trace: Trace::default() }));
             }
             Standing::Ready(ready) => ready,
-            Standing::Missing => return Ok(self.note("missing", |tally| tally.missing += 1)),
+            Standing::Missing if self.builds() => return Ok(None),
+            Standing::Missing => {
+                return Ok(match run.note_scan() {
+                    Lack::Room => self.note("refused", |tally| tally.refused += 1),
+                    lack => self.note(if lack == Lack::Own { "stand_in" } else { "missing" }, |tally| {
+                        tally.add(Tally { missing: 1, asks_building: lack == Lack::Build, ..Tally::default() })
+                    }),
+                });
+            }
             Standing::Refused(_) => return Ok(self.note("refused", |tally| tally.refused += 1)),
         };
         let (node, behind) = (&step.dataflow.node, ready.terms_behind());
-        let is_worn = !self.builds() && node.circuits.get::<Kept>(&key).is_some() && ready.pay();
+        let asks_building = !self.builds() && node.circuits.get::<Kept>(&key).is_some() && ready.pay();
         let computing = async {
             let (edits, limits) = (step.edits_for(&self.edits, shards).await?, step.circuit_limits());
             let leaves = ready.leaves(step, shards, cached).await?;
@@ -217,7 +223,7 @@ impl Wire {
             Err(error) => return Err(error),
         };
         let (trace, own) =
-            (report.trace.clone(), Tally { answered: 1, shared, behind, is_worn, report, ..Tally::default() });
+            (report.trace.clone(), Tally { answered: 1, shared, behind, asks_building, report, ..Tally::default() });
         self.note(if shared > 0 { "shared" } else { "answered" }, |tally| tally.add(own));
         Ok(Some(Answer { batch, trace }))
     }
@@ -229,125 +235,6 @@ impl Wire {
         count(&mut self.tally.lock());
         None
     }
-
-    /// Makes this version's circuit of another's, if there is one.
-    async fn follow(
-        &self,
-        (stage, key): (StageKey, Key),
-        step: &Step,
-        shards: &[Shard],
-        permit: Option<&Permit>,
-    ) -> Result<Standing> {
-        let circuits = &step.dataflow.node.circuits;
-        // Scenarios wait for each other, but never for work of a lower priority, nor while they keep a permit from it.
-        let waits = !self.builds() && permit.is_none();
-        let _turn = OptionFuture::from(waits.then(|| circuits.turn(key.part(&"following")))).await;
-        let (known, kin) = (standing(circuits, &key), kin(circuits, &stage, shards));
-        let Some((other_key, other)) = kin.first().filter(|_| circuits.peek::<Kept>(&key).is_none()) else {
-            return Ok(known);
-        };
-        let is_wanted = is_wanted(circuits, other_key);
-        let Ok(other) = &other.outcome else {
-            return Ok(keep(
-                (stage, key),
-                step,
-                shards,
-                (Err(Unwired::TooLarge), "still_too_large"),
-                (other.room_bytes, false),
-            ));
-        };
-        if self.aim == Aim::Follow && !is_wanted {
-            return Ok(known);
-        }
-        let followed = match other.follow(step, shards, permit).await {
-            Err(error) if Fallback::Uncached.answers(&error) => None,
-            followed => followed?,
-        };
-        for (key, forebear) in forebears(circuits, &stage, shards) {
-            match followed {
-                // What they share is counted once.
-                Some(_) => circuits.insert(key, forebear, 0),
-                None => circuits.remove::<Kept>(&key),
-            }
-        }
-        Ok(match (standing(circuits, &key), followed) {
-            (Standing::Missing, Some(ready)) => {
-                keep((stage, key), step, shards, (Ok(Arc::new(ready)), "followed"), (0, is_wanted))
-            }
-            (known, _) => known,
-        })
-    }
-
-    async fn build(
-        &self,
-        (stage, key): (StageKey, Key),
-        step: &Step,
-        shards: &[Shard],
-        cached: term_executor::Inputs,
-    ) -> Result<Standing> {
-        if fail::eval("circuit::never_built", drop).is_some() {
-            return std::future::pending().await;
-        }
-        let circuits = &step.dataflow.node.circuits;
-        let _turn = circuits.turn(key).await;
-        let is_wanted = matches!(self.aim, Aim::Build { is_wanted: true, .. }) || is_wanted(circuits, &key);
-        let room_bytes = match standing(circuits, &key) {
-            known if !wants_building(&known, is_wanted) => return Ok(known),
-            Standing::Ready(worn) => room_bytes(circuits, worn.size_bytes(), is_wanted),
-            _ => room_bytes(circuits, 0, is_wanted),
-        };
-        if circuits.peek::<Kept>(&key).is_some_and(|(kept, _)| kept.rules_out(room_bytes)) {
-            return Ok(Standing::Refused(Unwired::TooLarge));
-        }
-        let memory_bytes = (room_bytes * BUILDING_TIMES).min(circuits.quota_bytes());
-        let limits = Limits { memory_bytes, thresholds: step.dataflow.thresholds };
-        let leaves = step.leaves(shards, cached).await?;
-        let (outcome, bug) = match Ready::build(step, shards, self.edits.clone(), leaves, limits).await {
-            Ok(ready) if ready.size_bytes() > room_bytes => ((Err(Unwired::TooLarge), "too_large"), None),
-            Ok(ready) => ((Ok(Arc::new(ready)), "built"), None),
-            Err(error) if error.cause() == Cause::TooLarge => ((Err(Unwired::TooLarge), "too_large"), None),
-            Err(error) if Fallback::Uncached.answers(&error) => ((Err(Unwired::BaselineFails), "failed"), None),
-            Err(error) if matches!(error.cause(), Cause::Bug | Cause::Crash | Cause::OpenParameter) => {
-                // Perhaps nobody waits for this error, and then only this tells of it.
-                Fallback::Uncached.count(error.cause());
-                ((Err(Unwired::BaselineFails), "failed"), Some(error))
-            }
-            Err(error) => return Err(error),
-        };
-        forebears(circuits, &stage, shards).iter().for_each(|(key, _)| circuits.remove::<Kept>(key));
-        // One that was only tried ahead is tried again with any more room.
-        let tried_bytes = if is_wanted { room_bytes } else { room_bytes / 2 };
-        let standing = keep((stage, key), step, shards, outcome, (tried_bytes, is_wanted));
-        bug.map_or(Ok(standing), Err)
-    }
-}
-
-fn wants_building(standing: &Standing, is_wanted: bool) -> bool {
-    match standing {
-        Standing::Ready(ready) => is_wanted && ready.is_worn(),
-        Standing::Missing => true,
-        Standing::Refused(_) => false,
-    }
-}
-
-/// Puts an outcome in the cache, and counts it under its label.
-fn keep(
-    (stage, key): (StageKey, Key),
-    step: &Step,
-    shards: &[Shard],
-    (outcome, label): (Result<Arc<Ready>, Unwired>, &'static str),
-    (room_bytes, is_wanted): (usize, bool),
-) -> Standing {
-    let name = |input: &Input| {
-        if let Input::Committed(found, _) = input { Some(found.entry.table.name.clone()) } else { None }
-    };
-    let name = step.inputs.values().find_map(name).filter(|_| stage.lineage.is_some());
-    let kept =
-        Arc::new(Kept { stage, shards: shards.to_vec(), outcome, room_bytes, name, outdated_at: OnceLock::new() });
-    let circuits = &step.dataflow.node.circuits;
-    circuits.insert_as(key, kept.clone(), kept.size_bytes(), is_wanted);
-    metrics::counter!("whatif_circuit_builds_total", "outcome" => label).increment(1);
-    kept.standing(circuits)
 }
 
 impl Step {
@@ -378,7 +265,7 @@ impl Step {
         let (stage, builds) = self.wires().find_map(|wire| Some((wire.key?, wire.builds())))?;
         let mut known = self.dataflow.node.circuits.all::<Kept>();
         known.retain(|kept| kept.stage.is_akin(&stage) && !kept.shards.is_empty());
-        known.sort_by_key(|kept| (kept.stage != stage, Reverse(kept.shards.len())));
+        known.sort_by_key(|kept| (kept.stage.key != stage.key, Reverse(kept.shards.len())));
         let (mut runs, mut left) = (vec![], shards.to_vec());
         left.sort_unstable();
         for built in known {
@@ -392,7 +279,7 @@ impl Step {
         Some(runs)
     }
 
-    fn shards_a_circuit(&self, shards: usize) -> usize {
+    pub(super) fn shards_a_circuit(&self, shards: usize) -> usize {
         let sharded = self.inputs.values().filter_map(Input::relation).filter(|it| !it.is_replicated());
         let terms = sharded.map(|it| it.statistics.rows).sum::<u64>() * shards as u64
             / u64::from(self.dataflow.cluster.shard_count());

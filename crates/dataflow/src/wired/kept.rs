@@ -1,35 +1,42 @@
 //! The circuits that a node keeps, and how one passes from a version of its capture to the next.
 //!
 //! Each is in the cache under one manifest, like all else. Those of the same stage over the same relations of one capture share a
-//! *lineage*. After a refresh, the former version's stay for a few seconds, in which the new version's are made of them.
+//! *lineage*. After a refresh the former version's stay until the new version's are made of them, for as long as the capture still lists
+//! a segment that they were built from. After a purge it lists none.
 
 use std::collections::HashSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use cluster::{Segment, Shard};
+use exact::Result;
+use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tables::Entry;
+use tables::{Entry, from_cluster};
 
 use super::Unwired;
 use super::ready::Ready;
+use super::room::{StageId, Tenant};
 use crate::cache::{Cache, Key};
 use crate::node::Dataflow;
 
-/// A new circuit displaces only those that have been idle for so long. Otherwise too many would each be built in turn.
-const GIVES_WAY_AFTER: Duration = Duration::from_secs(30);
-/// A former version's circuit stays for so long.
+/// A former version's circuit stays for so long, unless it is known that it can still be followed.
 pub(crate) const LINGERS_FOR: Duration = Duration::from_secs(5);
 /// For the manifest that tells whether it may.
 const SUCCESSOR_AWAITED_FOR: Duration = Duration::from_millis(200);
 
 /// Names a stage's circuits on any node.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct StageKey {
     /// Stands for the stage and its stored inputs.
     pub key: Key,
     /// The same for all versions of the capture. Absent if it reads a cached table.
     pub lineage: Option<[u8; 32]>,
+    /// About how many rows a scan of all its shards reads or makes.
+    pub work: u64,
 }
 
 /// What has come of building a circuit.
@@ -37,12 +44,25 @@ pub(super) struct Kept {
     pub stage: StageKey,
     /// They ascend.
     pub shards: Vec<Shard>,
-    pub outcome: Result<Arc<Ready>, Unwired>,
-    /// What it was allowed.
-    pub room_bytes: usize,
+    /// Absent if its baseline fails.
+    pub ready: Option<Arc<Ready>>,
+    /// Its part of the stage's.
+    pub work: u64,
     /// Its capture's name, if it has a lineage.
     pub name: Option<String>,
-    pub outdated_at: OnceLock<Instant>,
+    pub made_at: Instant,
+    /// Whether a later version has the same circuit.
+    pub is_superseded: AtomicBool,
+    pub outdated: Mutex<Outdated>,
+}
+
+/// What is known of a circuit whose version has been replaced.
+#[derive(Default)]
+pub(super) struct Outdated {
+    /// The latest version that it is known to be of use for.
+    serves: Option<Segment>,
+    /// Since when there is a later one.
+    in_doubt_since: Option<Instant>,
 }
 
 pub(super) enum Standing {
@@ -51,32 +71,30 @@ pub(super) enum Standing {
     Refused(Unwired),
 }
 
+enum Fate {
+    Stays,
+    Lingers,
+    Goes,
+}
+
 impl StageKey {
     pub fn is_akin(&self, other: &StageKey) -> bool {
         self.key == other.key || (self.lineage.is_some() && self.lineage == other.lineage)
     }
-}
 
-/// What a new circuit may take. It `is_wanted` if a scenario has had to do without.
-pub(super) fn room_bytes(circuits: &Cache, replaced_bytes: usize, is_wanted: bool) -> usize {
-    (circuits.spare_bytes(GIVES_WAY_AFTER, is_wanted) + replaced_bytes).min(circuits.quota_bytes() / 2)
+    pub fn id(&self) -> StageId {
+        self.lineage.unwrap_or(self.key.digest())
+    }
 }
 
 pub(super) fn standing(circuits: &Cache, key: &Key) -> Standing {
-    circuits.peek::<Kept>(key).map_or(Standing::Missing, |(kept, _)| kept.standing(circuits))
+    circuits.peek::<Kept>(key).map_or(Standing::Missing, |(kept, _)| kept.standing())
 }
 
-/// Whether a scenario has wanted it, or the circuit that it was made of.
-pub(super) fn is_wanted(circuits: &Cache, key: &Key) -> bool {
-    circuits.peek::<Kept>(key).is_some_and(|(_, is_wanted)| is_wanted)
-}
-
-/// Other versions' circuits for the same stage and shards, the newest first.
+/// Other versions' circuits for the same stage and shards, the newest first. A refresh may have mended a baseline that failed.
 pub(super) fn kin(circuits: &Cache, stage: &StageKey, shards: &[Shard]) -> Vec<(Key, Arc<Kept>)> {
     let mut all = circuits.all_keyed::<Kept>();
-    all.retain(|(_, it)| {
-        it.stage.key != stage.key && it.stage.is_akin(stage) && it.shards == shards && it.is_heritable()
-    });
+    all.retain(|(_, it)| it.stage.key != stage.key && it.is_for(stage, shards) && it.ready.is_some());
     all.sort_by_key(|(key, _)| std::cmp::Reverse(key.manifest().write()));
     all
 }
@@ -88,57 +106,79 @@ pub(super) fn forebears(circuits: &Cache, stage: &StageKey, shards: &[Shard]) ->
     all
 }
 
+/// All that take room, but those which a circuit for this stage and these shards would replace.
+pub(super) fn tenants(circuits: &Cache, stage: &StageKey, shards: &[Shard]) -> (Vec<(Key, Arc<Kept>)>, Vec<Tenant>) {
+    let mut all = circuits.all_with_uses::<Kept>();
+    all.retain(|(_, it, _)| it.size_bytes() > 0 && !it.is_for(stage, shards));
+    let tenant = |(key, kept, used): (_, Arc<Kept>, _)| {
+        let tenant = Tenant { stage: kept.stage.id(), work: kept.work, bytes: kept.size_bytes(), used };
+        ((key, kept), tenant)
+    };
+    all.into_iter().map(tenant).unzip()
+}
+
 impl Kept {
-    /// A refresh may mend a baseline that fails, but hardly makes a circuit smaller.
-    fn is_heritable(&self) -> bool {
-        matches!(self.outcome, Ok(_) | Err(Unwired::TooLarge))
+    fn is_for(&self, stage: &StageKey, shards: &[Shard]) -> bool {
+        self.stage.is_akin(stage) && self.shards == shards
     }
 
-    /// Whether it was too large, and a build with this much room is not worth trying either.
-    pub fn rules_out(&self, room_bytes: usize) -> bool {
-        matches!(self.outcome, Err(Unwired::TooLarge)) && room_bytes / 2 <= self.room_bytes
+    pub fn standing(&self) -> Standing {
+        self.ready.clone().map_or(Standing::Refused(Unwired::BaselineFails), Standing::Ready)
     }
 
-    pub fn standing(&self, circuits: &Cache) -> Standing {
-        match &self.outcome {
-            Ok(ready) => Standing::Ready(ready.clone()),
-            Err(Unwired::TooLarge) if !self.rules_out(room_bytes(circuits, 0, true)) => Standing::Missing,
-            Err(reason) => Standing::Refused(*reason),
-        }
-    }
-
+    /// What several versions share is counted once.
     pub fn size_bytes(&self) -> usize {
-        self.outcome.as_ref().map_or(0, |ready| ready.size_bytes())
+        self.ready.as_ref().filter(|_| !self.is_superseded.load(Relaxed)).map_or(0, |ready| ready.size_bytes())
     }
 }
 
 impl Dataflow {
-    /// Lets go of the circuits of all but these names' manifests. Tells whether some stay for now, since their capture has only been refreshed.
+    /// Lets go of the circuits that are of no use to these names' manifests. Tells whether some stay only for now.
     pub(crate) async fn sweep_circuits(&self, names: &[(String, Segment)]) -> bool {
         let (circuits, mut lingers) = (&self.node.circuits, false);
-        let current = HashSet::<Segment>::from_iter(names.iter().map(|(_, manifest)| *manifest));
-        let mut staying = current.clone();
-        for (key, kept) in
-            circuits.all_keyed::<Kept>().into_iter().filter(|(key, _)| !current.contains(&key.manifest()))
-        {
-            let successor = names.iter().find(|(name, _)| Some(name) == kept.name.as_ref()).map(|(_, it)| *it);
-            let has_time = kept.outdated_at.get_or_init(Instant::now).elapsed() < LINGERS_FOR;
-            match successor.filter(|_| has_time) {
-                Some(successor) if self.may_be_followed(successor).await => {
-                    staying.insert(key.manifest());
-                    lingers = true;
-                }
-                _ => circuits.remove::<Kept>(&key),
+        let mut staying = HashSet::<Segment>::from_iter(names.iter().map(|(_, manifest)| *manifest));
+        let mut outdated = circuits.all_keyed::<Kept>();
+        outdated.retain(|(key, _)| !staying.contains(&key.manifest()));
+        let fates = join_all(outdated.iter().map(|(_, kept)| self.fate(kept, names))).await;
+        for ((key, _), fate) in outdated.iter().zip(fates) {
+            lingers |= matches!(fate, Fate::Lingers);
+            match fate {
+                Fate::Stays | Fate::Lingers => _ = staying.insert(key.manifest()),
+                Fate::Goes => circuits.remove::<Kept>(key),
             }
         }
         circuits.keep_only(staying);
         lingers
     }
 
-    async fn may_be_followed(&self, manifest: Segment) -> bool {
-        match tokio::time::timeout(SUCCESSOR_AWAITED_FOR, self.cluster.snapshot(manifest)).await {
-            Ok(Ok(snapshot)) => Entry::of(&snapshot).is_ok_and(|it| it.origin().is_some_and(|it| it.is_incremental())),
-            _ => true,
+    async fn fate(&self, kept: &Kept, names: &[(String, Segment)]) -> Fate {
+        let Some(&(_, successor)) = names.iter().find(|(name, _)| Some(name) == kept.name.as_ref()) else {
+            return Fate::Goes;
+        };
+        let ready = kept.ready.as_deref().filter(|_| !kept.is_superseded.load(Relaxed));
+        if ready.is_some() && kept.outdated.lock().serves == Some(successor) {
+            return Fate::Stays;
         }
+        let fate = tokio::time::timeout(SUCCESSOR_AWAITED_FOR, self.fate_under(successor, ready)).await;
+        let mut outdated = kept.outdated.lock();
+        match fate {
+            Ok(Ok(Fate::Stays)) => {
+                *outdated = Outdated { serves: Some(successor), in_doubt_since: None };
+                Fate::Stays
+            }
+            Ok(Ok(Fate::Goes)) => Fate::Goes,
+            _ if outdated.in_doubt_since.get_or_insert_with(Instant::now).elapsed() < LINGERS_FOR => Fate::Lingers,
+            _ => Fate::Goes,
+        }
+    }
+
+    async fn fate_under(&self, successor: Segment, ready: Option<&Ready>) -> Result<Fate> {
+        let snapshot = self.cluster.snapshot(successor).await.map_err(from_cluster)?;
+        let Ok(entry) = Entry::of(&snapshot) else { return Ok(Fate::Goes) };
+        Ok(match ready {
+            Some(ready) if ready.is_rooted_in(&entry, &self.cluster).await? => Fate::Stays,
+            _ if entry.origin().is_some_and(|origin| origin.is_incremental()) => Fate::Lingers,
+            _ => Fate::Goes,
+        })
     }
 }

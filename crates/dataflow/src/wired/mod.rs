@@ -13,11 +13,14 @@
 //!
 //! Circuits are built only by [a run of the baseline](Dataflow::build_circuits) through all stages. So the gathered rows that a later stage
 //! is built from are the baseline's too, and no scenario leaves anything behind. A refresh is followed wherever it is first met (`ready`, `kept`).
+//! Each holder decides for itself which circuits are worth their room (`room`), and asks only for builds that it would do (`upkeep`).
 
 mod company;
 mod holder;
 mod kept;
 mod ready;
+mod room;
+mod upkeep;
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
@@ -36,6 +39,7 @@ pub(crate) use self::holder::Wire;
 use self::holder::{Aim, EncodedPlan};
 pub(crate) use self::kept::LINGERS_FOR;
 use self::kept::StageKey;
+pub(crate) use self::room::Room;
 use crate::cache::{Key, digest_of};
 use crate::input::{Input, Inputs, gathered_statistics, statistics};
 use crate::node::Dataflow;
@@ -82,6 +86,8 @@ struct WiredStage {
     key: StageKey,
     /// Whether its stored inputs alone make it worth a circuit.
     is_large: bool,
+    /// Whether they do with the rows that it is expected to gather.
+    is_likely_large: bool,
 }
 
 /// Why a plan is scanned.
@@ -140,10 +146,9 @@ impl StageRun {
         self.wire.tally.lock().clone()
     }
 
-    /// Whether a circuit was missing, or is worn.
+    /// Whether a holder would build a circuit that was missing, or is worn.
     pub fn wants_building(&self) -> bool {
-        let tally = self.wire.tally.lock();
-        tally.missing > 0 || tally.is_worn
+        self.wire.tally.lock().asks_building
     }
 
     /// Why some of its terms were scanned, if any were.
@@ -226,12 +231,14 @@ impl Dataflow {
             };
             let places = inputs().map(place).collect::<Option<Vec<_>>>().filter(|places| !places.is_empty());
             let key = Key::new(open.manifest, &(plan, Vec::from_iter(inputs().map(Input::identity))));
+            let work = stored_work(&stage.plan, &sources);
             stages.push(WiredStage {
                 plan: Arc::new(stage.plan.clone()),
                 encoded: Arc::new(EncodedPlan { key, bytes: OnceLock::new() }),
                 runs: stage.runs.clone(),
-                key: StageKey { key, lineage: places.map(|places| digest_of(&(plan, places))) },
+                key: StageKey { key, lineage: places.map(|places| digest_of(&(plan, places))), work },
                 is_large: is_large(&stage.plan, &stored),
+                is_likely_large: can_spare_work(&stage.plan) && work > thresholds.shrink(GATHERED_ROWS_FEW),
             });
             let rows = estimate_rows(&stage.plan, &sources) as u64;
             sources.insert(Source::Stage(number), gathered_statistics(rows, stage.plan.columns().len()));
@@ -318,7 +325,9 @@ impl Dataflow {
             },
         );
         for (stage, number) in wiring.stages.iter().zip(0..) {
-            let is_read = is_everywhere && number as usize + 1 < wiring.stages.len();
+            // On a holder without room, that is a scan.
+            let needs_rows = |later: &WiredStage| is_wanted || later.is_large || later.is_likely_large;
+            let is_read = is_everywhere && wiring.stages[number as usize + 1..].iter().any(needs_rows);
             let aim = if extent == Extent::Followed { Aim::Follow } else { Aim::Build { is_read, is_wanted } };
             let step = stage.step(&filling, &inputs, &edits, aim);
             let step = if aim == Aim::Follow { step } else { step.in_background() };
@@ -327,8 +336,7 @@ impl Dataflow {
             let built = match stage.runs {
                 _ if lacks_rows || (!is_read && step.wires().all(|wire| wire.key.is_none())) => Ok(()),
                 Runs::PerShard { .. } if !is_everywhere => {
-                    let first = self.cluster.held_shards().into_iter().filter(|(_, rank)| *rank == 0);
-                    step.collect_runs(&Vec::from_iter(first.map(|(shard, _)| shard)), None).await.map(drop)
+                    step.collect_runs(&self.cluster.shards_asked_first(), None).await.map(drop)
                 }
                 _ => wiring.run_stage(number, step).await.map(|(rows, _)| {
                     inputs.extend(is_read.then_some((Source::Stage(number), rows)));

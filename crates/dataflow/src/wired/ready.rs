@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 
 use algebra::{Edits, Source};
 use circuit::{Backlog, Circuit, Drift, Need, Report};
-use cluster::Shard;
+use cluster::{Cluster, Shard};
 use exact::Result;
-use tables::{File, Relation};
+use tables::{Entry, File, Format, Relation};
 use term_executor::{Batch, Inputs, Limits, Part, RowNumbers, Terms};
 
 use crate::input::Input;
@@ -31,8 +31,8 @@ const HELD_BYTES_MAX: u64 = 4 << 20;
 const BACKLOG_WORK_MIN: u64 = 5000;
 /// At a refresh, so many scenarios are taken to come before the next.
 const SCENARIOS_AHEAD: u64 = 32;
-/// Some hundred times what a term takes to build.
-const LIFE_A_TERM: Duration = Duration::from_micros(10);
+/// Some thousand times what a term takes to build.
+const LIFE_A_TERM: Duration = Duration::from_micros(100);
 /// One that is worn says so again whenever its scenarios have paid one in so many parts of a build.
 const REMINDS_EVERY_ONE_IN: u64 = 8;
 
@@ -54,6 +54,8 @@ struct Base {
 
 struct Leaf {
     need: Need,
+    /// Among its capture's relations.
+    place: usize,
     relation: Arc<Relation>,
     /// Each with its terms, if it is held on to.
     files: Vec<(File, Option<Terms>)>,
@@ -73,21 +75,21 @@ impl Leaf {
 }
 
 impl Ready {
-    /// From all the `given` terms and rows of a run for these shards.
+    /// From all the `given` terms and rows of a run for these shards. It is to keep no more than `kept_bytes`.
     pub async fn build(
         step: &Step,
         shards: &[Shard],
         baseline: Arc<Edits>,
         given: Inputs,
-        limits: Limits,
+        (limits, kept_bytes): (Limits, usize),
     ) -> Result<Ready> {
         let (plan, permit) = (step.plan.clone(), step.pool().permit(false).await?);
-        let building = move || Circuit::build(&plan, &baseline.parameters, &given, limits);
+        let building = move || Circuit::build_within(&plan, &baseline.parameters, &given, limits, kept_bytes);
         let circuit = step.pool().compute(permit, building).await?;
         let (Dataflow { cluster, node, .. }, mut bytes) = (&step.dataflow, circuit.size_bytes());
         let (mut leaves, mut terms) = (BTreeMap::new(), 0);
         for (source, input) in step.inputs.iter() {
-            let (Input::Committed(..), Some(relation)) = (input, input.relation()) else { continue };
+            let (&Input::Committed(_, place), Some(relation)) = (input, input.relation()) else { continue };
             let mut files = vec![];
             for file in relation.files_for(cluster, shards).await? {
                 let mut held = None;
@@ -99,7 +101,8 @@ impl Ready {
                 terms += file.rows;
                 files.push((file, held));
             }
-            leaves.insert(source.clone(), Leaf { need: circuit.need(source), relation: relation.clone(), files });
+            leaves
+                .insert(source.clone(), Leaf { need: circuit.need(source), place, relation: relation.clone(), files });
         }
         let base = Base { circuit, leaves, terms, bytes, built_at: Instant::now(), paid: 0.into() };
         Ok(Ready { base: Arc::new(base), backlog: Backlog::default() })
@@ -145,6 +148,20 @@ impl Ready {
         let following =
             move || Ok(base.circuit.follow(&drifts, &leaves, limits)?.map(|backlog| Ready { base, backlog }));
         step.compute(shards, permit, following).await
+    }
+
+    /// Whether this version of its capture still lists the largest segment that it was built from.
+    pub async fn is_rooted_in(&self, entry: &Entry, cluster: &Cluster) -> Result<bool> {
+        let files = self.base.leaves.values().flat_map(|leaf| leaf.files.iter().map(|(file, _)| (leaf.place, file)));
+        let Some((place, root)) = files.max_by_key(|(_, file)| file.rows) else { return Ok(false) };
+        let Some(relation) = entry.relations.get(place).filter(|it| it.format == Format::Terms) else {
+            return Ok(false);
+        };
+        Ok(relation
+            .files_for(cluster, &[root.shard().unwrap_or(0)])
+            .await?
+            .iter()
+            .any(|file| file.segment == root.segment))
     }
 
     /// All that it has to be given for a run, of which some is `at_hand`.

@@ -377,3 +377,51 @@ fn a_circuit_that_is_wanted_displaces_those_that_nobody_has_asked() -> Result<()
     // This changes both sides of a product, and need not fit the memory that so small a node gives a circuit's answer.
     star.ask(&query, "UPDATE a SET k = 50 WHERE a = 7; UPDATE n SET w = 2 WHERE i = 1").map(drop)
 }
+
+#[test]
+fn more_circuits_than_fit_are_not_built_in_turn() -> Result<()> {
+    const CAPTURES: usize = 8;
+    let (mut star, http) = with_little_memory()?;
+    let (query, statements) =
+        (with_many_groups(100), "UPDATE a SET k = 50 WHERE a = 7; UPDATE n SET w = 2 WHERE i = 400");
+    for number in 0..CAPTURES {
+        star.client.execute(&format!("CREATE CAPTURE c{number} AS {query} ALLOW (UPDATE a SET k; UPDATE n SET w)"))?;
+    }
+    // Each scenario first has its circuit built, if that is to be.
+    star.client.execute("SET level_cache = wait")?;
+    let mut refresh_and_ask_all = || {
+        let wired = (0..CAPTURES).filter(|number| {
+            star.client.execute(&format!("REFRESH CAPTURE c{number}")).unwrap();
+            is_all_wired(&analyzed(&mut star, statements, &format!("TABLE c{number}")).unwrap())
+        });
+        let tried = "whatif_circuit_builds_total{outcome=\"too_large\"}";
+        (Vec::from_iter(wired), [BUILT, tried, "whatif_circuit_evictions_total"].map(|name| metric(&http, name)))
+    };
+    (0..2).for_each(|_| _ = refresh_and_ask_all());
+    let settled = refresh_and_ask_all();
+    assert!((1..CAPTURES).contains(&settled.0.len()), "{settled:?}");
+    (0..3).for_each(|_| assert_eq!(refresh_and_ask_all(), settled));
+    Ok(())
+}
+
+#[test]
+fn a_circuit_that_nobody_asks_waits_through_refreshes_but_not_through_a_purge() -> Result<()> {
+    let (mut star, http) = with_metrics()?;
+    let query = "SELECT h, sum(round(x * 1.7 / (id + 1), 2)) FROM f GROUP BY 1";
+    star.client.execute("RESET merge_limit_terms")?;
+    star.capture(query, "UPDATE f SET x")?;
+    stall_builds(&mut star, 1)?;
+    eventually("it is built", || metric(&http, BUILT) == 1.0);
+    for id in 1..6 {
+        star.client.execute(&format!("DELETE FROM f WHERE id = {id}"))?;
+        star.client.execute("REFRESH CAPTURE c")?;
+    }
+    assert_eq!(metric(&http, FOLLOWED), 0.0);
+    assert!(star.ask(query, ONE_ROW)?.contains("5 terms behind"));
+    assert_eq!([BUILT, FOLLOWED].map(|name| metric(&http, name)), [1.0; 2]);
+    // The sweep may never see the version that the purge has made.
+    star.client.execute("PURGE TABLE f")?;
+    star.client.execute("REFRESH CAPTURE c")?;
+    eventually("it goes", || metric(&http, "whatif_circuit_bytes") == 0.0);
+    Ok(())
+}
