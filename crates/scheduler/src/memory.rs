@@ -269,6 +269,14 @@ mod tests {
     }
 
     /// One test, since every look sees all the accounts of the process.
+    #[test]
+    fn full_caches_leave_a_large_node_its_free_blocks() {
+        for limit_bytes in [6 << 30, 48 << 30, 1 << 40] {
+            assert!(limit_bytes / 4 >= 3 * reserve_bytes(limit_bytes), "{limit_bytes}");
+        }
+        assert_eq!(reserve_bytes(256 << 20), 64 << 20);
+    }
+
     #[tokio::test]
     async fn the_largest_starts_again_beside_rivals_unless_it_is_first_in_line_and_fails_alone() {
         for is_first_in_line in [false, true] {
