@@ -163,7 +163,7 @@ fn a_failing_side_of_a_join_may_be_passed_over_only_beside_an_empty_one() {
         let keys = "(SELECT jsonb_object_keys(member) FROM (SELECT jsonb_array_elements('[1]') AS member) members)";
         case.capture.query.selects[0].from.push(Relation::new(Source::Named(keys.into()), "r2".into()));
         reference.load(&case).unwrap().unwrap();
-        reference.query("UPDATE pg_class SET reltuples = 1000000 WHERE oid = 't'::regclass").unwrap().unwrap();
+        reference.query("UPDATE pg_class SET reltuples = 1000 WHERE oid = 't'::regclass").unwrap().unwrap();
         let nothing = Ok(Answer { names: vec!["c".into()], type_oids: vec![23], rows: vec![] });
         judge(&mut reference, &case, &Request::Plain, &nothing).unwrap().0
     };
