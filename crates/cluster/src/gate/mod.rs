@@ -90,7 +90,7 @@ pub(crate) struct Bid {
     pub age: Duration,
     /// What its earlier gathers have cost.
     pub spent: Duration,
-    /// The highest price at which one of those was let in.
+    /// The sum of the prices at which those were let in, or what they have cost if that is more.
     pub admitted: Option<Duration>,
     /// As its coordinator has heard. See [`Turn`].
     pub crowded_for: Duration,

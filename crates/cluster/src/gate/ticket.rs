@@ -55,7 +55,7 @@ impl Ticket {
 
     pub(super) fn note_admitted(&self, price: Duration) {
         let admitted = &mut self.progress.lock().admitted;
-        *admitted = Some(price).max(*admitted);
+        *admitted = Some(admitted.unwrap_or_default().saturating_add(price));
     }
 
     pub(super) fn note_spent(&self, cost: Duration) {
@@ -66,6 +66,7 @@ impl Ticket {
         let mut progress = self.progress.lock();
         let (Progress { spent, admitted, .. }, is_first) = (*progress, !progress.has_bid);
         progress.has_bid = true;
+        let admitted = admitted.map(|prices| prices.max(spent));
         let shape = Shape { statement: self.statement, size: (guess.as_micros() + 1).ilog2() as u8 };
         let (user, patience, age) = (self.user.clone(), self.patience, self.made.elapsed());
         Bid { id, user, shape, guess, patience, is_first, age, spent, admitted, crowded_for }
@@ -90,6 +91,19 @@ fn digest_without_values(text: &str) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_statement_has_begun_by_all_that_it_was_let_in_for_or_has_spent() {
+        let (ticket, ms) = (Ticket::new("ann", "SWEEP", Duration::from_secs(1)), Duration::from_millis);
+        let admitted = || ticket.bid((0, 0), ms(1), Duration::ZERO).admitted;
+        assert_eq!(admitted(), None);
+        (0..8).for_each(|_| ticket.note_admitted(ms(20)));
+        assert_eq!(admitted(), Some(ms(160)));
+        ticket.note_spent(ms(400));
+        assert_eq!(admitted(), Some(ms(400)));
+        ticket.let_in();
+        assert_eq!(admitted(), Some(Duration::MAX));
+    }
 
     #[test]
     fn a_shape_has_names_and_no_values() {
