@@ -54,6 +54,9 @@ impl Key {
     }
 }
 
+/// So a flood of shapes leaves little work behind.
+const LONG_PASSES_IN_LINE_MAX: usize = 8;
+
 /// One node's. Values of different types never share a key.
 pub struct Cache {
     quota_bytes: usize,
@@ -62,6 +65,8 @@ pub struct Cache {
     pub(crate) doubted: Notify,
     /// Held by whoever fills the cache from many terms, so that a node starts one such pass at a time.
     pub long_pass: tokio::sync::Mutex<()>,
+    /// Has a place for each level that scenarios have ordered, and that waits for such a pass.
+    pub line_for_long_pass: tokio::sync::Semaphore,
 }
 
 type Slot = (TypeId, Segment, [u8; 32]);
@@ -113,6 +118,7 @@ impl Cache {
             state: Mutex::new(State { metrics, ..State::default() }),
             doubted: Notify::new(),
             long_pass: Default::default(),
+            line_for_long_pass: tokio::sync::Semaphore::new(LONG_PASSES_IN_LINE_MAX),
         }
     }
 

@@ -26,7 +26,17 @@ pub(crate) fn make_ahead(call: &Call, name: &str) {
         for live in capture.polynomials.content.likely_footprints(&capture.declaration, context) {
             let (cache, key) = (&dataflow.node.cache, key_of(manifest, &live, context));
             let (dataflow, found) = (dataflow.clone(), found.clone());
-            let order = Order { dataflow, found, manifest, key, live, context, want: Want::Nothing, is_booked: true };
+            let order = Order {
+                dataflow,
+                found,
+                manifest,
+                key,
+                live,
+                context,
+                want: Want::Nothing,
+                is_booked: true,
+                gives_way: false,
+            };
             if !order.is_refused() && cache.get::<CachedLevel>(&key).is_none() {
                 order.chore().begin().cancelled().await;
                 // A scenario that wants more of it need not wait to try again.

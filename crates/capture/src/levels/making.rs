@@ -24,7 +24,7 @@ const SENT_BYTES_MAX: usize = 256 << 10;
 const DECODED_TIMES: usize = 4;
 /// A core makes a level from so many terms in about a twentieth of a second.
 const TERMS_A_SECOND_OF_LIFE: u64 = 150_000;
-/// So a flood of shapes leaves no work behind.
+/// By then nobody may want the level any more.
 const TURN_AWAITED_FOR: Duration = Duration::from_secs(20);
 
 /// A level to be made.
@@ -39,6 +39,8 @@ pub(super) struct Order {
     pub want: Want,
     /// Whether a long pass needs the gate's leave. Without that it is given up, and the next scenario of its shape orders it again.
     pub is_booked: bool,
+    /// Whether a booked one is also given up if many are in line.
+    pub gives_way: bool,
 }
 
 impl Order {
@@ -124,10 +126,13 @@ impl Order {
             let _turn = node.cache.long_pass.lock().await;
             return making.await;
         }
+        let no_time = || Error::new(Code::NOT_MADE, "the cluster has no time for it");
+        let _place =
+            self.gives_way.then(|| node.cache.line_for_long_pass.try_acquire()).transpose().map_err(|_| no_time())?;
         let turns = async { (node.cache.long_pass.lock().await, cluster.book_fill().await) };
         match tokio::time::timeout(TURN_AWAITED_FOR, turns).await {
             Ok((_own_turn, Some(turn))) => turn.hold_during(making).await,
-            _ => Err(Error::new(Code::NOT_MADE, "the cluster has no time for it")),
+            _ => Err(no_time()),
         }
     }
 

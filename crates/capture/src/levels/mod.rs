@@ -125,6 +125,7 @@ pub(crate) async fn for_scenario<'a>(
             context,
             want: Want::default(),
             is_booked: mode != LevelCache::Wait,
+            gives_way: true,
         };
         let may_be_elsewhere = call.dataflow.cluster.node_count() > 1 && committed.needs_shards(&needed);
         match (mode, cache.get::<Attempt>(&key)) {
