@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1187 are mended, and 49 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1191 are mended, and 49 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -306,6 +306,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1187 are mended
 | [A foreign key compared a `timestamptz` with a date in UTC](foreign_key_compares_in_utc.md) | PostgreSQL accepts such a key. Here it needs one type on both sides, or `NOT ENFORCED`. |
 | [A scenario with a table's former name still gave the baseline after a drop, and in a subquery](former_name_is_lost_on_the_way.md) | An optional field in a capture's record. |
 | [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | In that case the catalog waits for one more voter with a good log. A voter that has missed the replacement of two others learns anew. A log that last ran under an earlier version has no electorate, and is not held back. |
+| [A function cuts a `character` to one letter](function_cuts_a_character_to_one_letter.md) |  |
 | [Under grouping sets, a function was taken for its namesake or its operator](function_is_taken_for_its_namesake_among_keys.md) | That refusal. `SELECT mod(k, 2) … GROUP BY ROLLUP (k % 2)` now gets `42803`, as in PostgreSQL. |
 | [Some texts were read otherwise than in PostgreSQL, without an error](grammar_is_not_postgresqls.md) | What 0.2 stored with a text such as `10k` has to be respelled: see `stored_text_of_0_2_is_refused`. |
 | [Of equal values from a recursion, a group shows a later round's](group_over_a_recursion_shows_a_later_rounds_value.md) | A query that shows a recursion's rows without `ORDER BY` sorts them, so a cursor over one that never ends gets `53400`. |
@@ -538,6 +539,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1187 are mended
 | [A statement that begins just as a `RESTORE` commits has the old time zones](statement_that_meets_a_restore_has_the_old_time_zones.md) | A look into memory for each name. |
 | [A statement's error is lost beside a sweep that has no points](statements_error_is_lost_beside_a_sweep_without_points.md) | A sweep without points fails on a faulty scenario also where it stands alone. |
 | [A statement's question computed in a column's type of today](statements_question_computes_in_todays_type.md) |  |
+| [A stored range's literal is read in its reader's time zone](stored_range_literal_takes_its_readers_zone.md) |  |
 | [Beside a percentile, `string_agg` over sorted rows takes the percentile's order](string_agg_takes_the_order_of_a_percentile.md) | None. An older capture of this shape [is put in doubt](upgrade_trusts_a_string_agg_in_a_percentiles_order.md). |
 | [A subquery inside FROM failed on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | Only in a second try, which tests those conditions twice. |
 | [A key that holds another key's subquery was NULL in its own subtotals](subquery_key_inside_another_key.md) | A capture that was made of such a query before has to be refreshed. [Rarer forms still differ](key_that_is_shown_twice_has_other_subtotals.md). |
@@ -609,6 +611,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1187 are mended
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
 | [USING pads a character that PostgreSQL does not](using_pads_a_character_that_postgresql_does_not.md) |  |
 | [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
+| [A function's `varchar` is compared with a `character` as a `text`](varchar_function_beside_a_character_counts_its_spaces.md) | Such a value needs a cast. To keep the kind in the signature would spare that. |
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
 | [A change to a reloaded table gave a capture's baseline if it read a view of the old one](view_in_a_subquery_lifts_a_refusal.md) | One that changes the new table and itself reads the old is refused too. |
 | [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | Listing a capture over views writes them out. Where that gives another text than it has, it is bound twice. |
@@ -983,6 +986,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1187 are mended
 | [An empty node took notice of another cluster's write, and then stopped all of its own](strangers_notice_stops_a_sound_cluster.md) |  |
 | [A node that had been struck off gave `WI002` at once, for a shuffle](struck_off_node_refuses_a_shuffle_at_once.md) |  |
 | [A retired node that woke to find itself off the map gave `WI002` at once, and not after the timeout](struck_off_node_refuses_at_once.md) |  |
+| [Sweeps get `53000` after seconds of work](sweep_is_refused_after_seconds_of_work.md) | A statement of many light gathers can be refused only at its first few. |
 | [A sweep ran a statement's `trace()` at each point](sweep_runs_a_steady_trace_at_each_point.md) |  |
 | [No node could retire while any session had a temporary table](temporary_table_blocks_retiring.md) |  |
 | [A test could take a port's probe for its node, and fail](tests_probe_ports_by_listening.md) |  |

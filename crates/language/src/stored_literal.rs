@@ -9,7 +9,7 @@
 //!
 //! That is the same string to SQL, and of no type yet. Where the two agree, the text stays as it is.
 
-use exact::{DateOrder, Dates, TimeZone, Type};
+use exact::{DateOrder, Dates, MemberType, TimeZone, Type};
 use sqlparser::ast;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -27,7 +27,8 @@ pub fn with_literals_as_stored(text: &str, written: Dates, reader: Dates) -> Str
     }
     let differs = |string: &str| {
         let mut parts = exact::array_members(string).into_iter().flatten().flatten().chain([string.to_owned()]);
-        parts.any(|part| written.read(&part, Type::Timestamptz).ok() != reader.read(&part, Type::Timestamptz).ok())
+        let types = [Type::Timestamptz, Type::Range(MemberType::Timestamptz)];
+        parts.any(|part| types.iter().any(|&ty| written.read(&part, ty).ok() != reader.read(&part, ty).ok()))
     };
     // For each open parenthesis, whether it has the arguments of `what_if` or its kin, which are SQL themselves.
     let (mut open, mut is_after_call) = (vec![], false);

@@ -12,6 +12,7 @@ use exact::{Column, Error, Expr, Function, Result, Type};
 use sqlparser::ast;
 
 use super::call::argument_list;
+use super::inline::has_definitions;
 use super::naming::{query_position, unparenthesized};
 use super::types::is_varchar;
 use super::typing::Operand;
@@ -93,6 +94,11 @@ impl Binder<'_> {
                 Some(output) => self.declarations.text_type(&output.column.into()),
                 None => TextType::TextOrVarchar,
             },
+            ast::Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. })
+                if has_definitions(&list.args) =>
+            {
+                TextType::TextOrVarchar
+            }
             // These have no form for a `varchar`.
             ast::Expr::Function(call) if ["nullif", "min", "max"].iter().any(|name| is_called(call, name)) => {
                 TextType::Text

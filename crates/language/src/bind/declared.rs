@@ -99,6 +99,16 @@ impl Declarations {
         }
     }
 
+    /// Forgets them all, until they are restored.
+    pub fn take_text_types(&mut self) -> [BTreeMap<Column, TextType>; 2] {
+        [&mut self.text_types, &mut self.lifted].map(std::mem::take)
+    }
+
+    /// It forgets those that have been noted since.
+    pub fn restore_text_types(&mut self, taken: [BTreeMap<Column, TextType>; 2]) {
+        [self.text_types, self.lifted] = taken;
+    }
+
     /// That of what a name without a table stands for.
     pub fn of_bare(&self, value: &Expr) -> Option<Declared> {
         self.of(value).filter(|_| !matches!(value, Expr::Column(column) if self.lifted.contains_key(column)))

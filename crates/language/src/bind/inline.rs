@@ -106,7 +106,7 @@ impl<'q> Definition<'q> {
 }
 
 fn is_of(own: Type, ty: Type) -> bool {
-    own == ty || (own.is_numeric() && ty.is_numeric())
+    own.undeclared() == ty
 }
 
 fn has_query(expr: &ast::Expr) -> bool {
@@ -231,10 +231,13 @@ impl Binder<'_> {
         operand.ty().is_none_or(can_be).then(|| self.typing.cast(operand, (ty, None))).transpose()
     }
 
-    /// Binds something that sees no names but these. `WHY NOT` relaxes nothing in it.
+    /// Binds something that sees no names but these. `WHY NOT` relaxes nothing in it. A signature does not tell a `varchar` from a `text`, so
+    /// neither is known of what goes in or comes out.
     fn apart<T>(&mut self, scope: Scope, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let around = (std::mem::take(&mut self.scopes.levels), std::mem::take(&mut self.switches));
+        let text_types = self.declarations.take_text_types();
         let bound = self.within(scope, clause, bind);
+        self.declarations.restore_text_types(text_types);
         (self.scopes.levels, self.switches) = around;
         bound
     }

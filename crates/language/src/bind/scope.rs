@@ -169,7 +169,7 @@ impl Scope {
         let args = args.iter().map(|arg| self.spelled(arg, in_sight)).collect::<Option<Vec<_>>>()?.join(", ");
         match function.with_dates().1 {
             Function::Coalesce => Some(format!("coalesce({args})")),
-            Function::Cast => Some(format!("CAST({args} AS {})", ty.name())),
+            Function::Cast => Some(format!("CAST({args} AS {})", ty.undeclared())),
             _ => None,
         }
     }

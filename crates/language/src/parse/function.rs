@@ -153,8 +153,7 @@ impl Reader<'_> {
     fn function_type(&mut self) -> Result<Type> {
         let position = self.position();
         let written = self.read(Parser::parse_data_type)?;
-        let ty = crate::declared_type(&written).map_err(|error| error.at(position))?.0;
-        Ok(if ty.is_numeric() { Type::Numeric } else { ty })
+        Ok(crate::declared_type(&written).map_err(|error| error.at(position))?.0.undeclared())
     }
 
     /// `name(type, …)` as its entry is called, or just the name.

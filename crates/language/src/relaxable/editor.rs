@@ -146,7 +146,7 @@ impl<'a> Editor<'a> {
             true => text,
             false => string_literal(&text),
         });
-        format!("CAST({literal} AS {})", parameter.ty.name())
+        format!("CAST({literal} AS {})", parameter.ty.undeclared())
     }
 
     fn relaxed(&self, kinds: &[OperatorKind], at: Option<u32>) -> Option<&'a Operator> {

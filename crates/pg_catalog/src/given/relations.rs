@@ -162,7 +162,11 @@ fn shown_default(column: &TableColumn, bytes_max: usize) -> Option<String> {
             text
         }
         _ if ty.is_character() => format!("'{}'::bpchar", text.trim_end_matches(' ').replace('\'', "''")),
-        _ => format!("'{}'::{}", text.replace('\'', "''"), if is_varchar { "character varying" } else { ty.name() }),
+        _ => format!(
+            "'{}'::{}",
+            text.replace('\'', "''"),
+            if is_varchar { "character varying".into() } else { ty.undeclared().to_string() }
+        ),
     })
 }
 
