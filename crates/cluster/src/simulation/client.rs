@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use super::cores;
 use super::history::{Ending, Kind, Read};
 use super::world::World;
 use crate::encoding::{decode, encode};
@@ -186,6 +187,10 @@ pub enum Job {
     Toil(Vec<u64>),
     /// Takes the core of a node of the slower half for so many milliseconds a shard.
     Scan(u64),
+    /// The same over a cached level, which only a node with the shard's circuit has.
+    ScanKept(u64),
+    /// Makes each shard's circuit.
+    Build,
     /// Reads each shard's segments. The replicated ones are needed even to decode it, as a stage's manifests are.
     Consult(Vec<Segment>),
 }
@@ -205,12 +210,17 @@ impl Task for Work {
     }
 
     fn guess(&self) -> Option<Duration> {
-        matches!(self.job, Job::Scan(_)).then_some(Duration::from_millis(150))
+        matches!(self.job, Job::Scan(_) | Job::ScanKept(_)).then_some(Duration::from_millis(150))
     }
 
     async fn run_in_turn(&self, shards: &[Shard], turn: &Turn) -> Result<(Vec<Output>, Duration)> {
-        let Job::Scan(ms) = self.job else { unreachable!("only a scan is booked") };
-        Ok((Vec::new(), super::cores::scan(&self.node, turn, ms * shards.len() as u64).await))
+        let (Job::Scan(ms) | Job::ScanKept(ms)) = self.job else { unreachable!("only a scan is booked") };
+        let unbuilt = shards.iter().filter(|&&shard| !cores::is_built(&self.node, shard)).count() as u64;
+        if unbuilt > 0 && matches!(self.job, Job::ScanKept(_)) {
+            return Err(Error::Task { reason: "the cached terms are gone".into(), detail: Bytes::new() });
+        }
+        let shards_worth = shards.len() as u64 + unbuilt * (cores::UNBUILT_TIMES - 1);
+        Ok((Vec::new(), cores::scan(&self.node, turn, ms * shards_worth).await))
     }
 
     async fn run(&self, shard: Shard) -> Result<Output> {
@@ -222,7 +232,8 @@ impl Task for Work {
                     .push(self.node.replicator.stage_bytes(write, Place::Shard(shard), encode(&number)).await?);
             }
             Job::Toil(ref seconds) => super::gathering::toil(&self.node, shard, seconds[shard as usize]).await,
-            Job::Scan(_) => unreachable!("a scan is booked"),
+            Job::Scan(_) | Job::ScanKept(_) => unreachable!("a scan is booked"),
+            Job::Build => cores::build(&self.node, shard).await,
             Job::Consult(ref segments) => consult(&self.node, segments, Place::Shard(shard)).await?,
             Job::Read(id) => {
                 let (snapshot, mut numbers) =

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
-use crate::{Class, Turn};
+use crate::{Class, Shard, Turn};
 
 type Rank = (u8, Instant, (u64, u64), u64);
 type Line = Arc<watch::Sender<BTreeSet<Rank>>>;
@@ -19,6 +19,31 @@ thread_local! {
     static ARRIVALS: Cell<u64> = const { Cell::new(0) };
     /// The machines that are four times slower than the slower half.
     pub static SLOW: RefCell<Vec<String>> = RefCell::default();
+    /// A machine whose scans get only one part in so many of its core, which their processor time does not show.
+    pub static STARVED: RefCell<Option<(String, u32)>> = RefCell::default();
+    /// The same for all the others.
+    pub static ALL_STARVED: Cell<u32> = const { Cell::new(1) };
+    /// The machines' circuits, unless all have all.
+    pub static BUILT: RefCell<Option<BTreeSet<(String, Shard)>>> = RefCell::default();
+}
+
+/// A shard without a circuit is so much dearer.
+pub const UNBUILT_TIMES: u64 = 5;
+const BUILT_IN: Duration = Duration::from_secs(5);
+
+pub fn is_built(node: &Node, shard: Shard) -> bool {
+    BUILT.with_borrow(|built| {
+        built.as_ref().is_none_or(|it| it.contains(&(node.context.settings.address.clone(), shard)))
+    })
+}
+
+pub async fn build(node: &Node, shard: Shard) {
+    if !is_built(node, shard) {
+        sleep(BUILT_IN).await;
+        BUILT.with_borrow_mut(|built| {
+            built.get_or_insert_default().insert((node.context.settings.address.clone(), shard))
+        });
+    }
 }
 
 /// In a line until it is dropped.
@@ -49,7 +74,9 @@ pub async fn scan(node: &Node, turn: &Turn, ms: u64) -> Duration {
     let halves = if SLOW.with_borrow(|slow| slow.contains(address)) { 8 } else { usual_halves };
     let cost = Duration::from_millis(ms) * halves / 2;
     let stay = join(address, turn.class, Instant::now() + turn.due_in, turn.id);
-    let (mut line, mut left) = (stay.0.subscribe(), cost);
+    let starved =
+        STARVED.with_borrow(|it| it.as_ref().filter(|(starved, _)| starved == address).map(|(_, times)| *times));
+    let (mut line, mut left) = (stay.0.subscribe(), cost * starved.unwrap_or(ALL_STARVED.get()));
     loop {
         drop(line.wait_for(|line| line.first() == Some(&stay.1)).await);
         let began = Instant::now();

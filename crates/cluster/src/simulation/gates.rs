@@ -10,14 +10,15 @@ use rand::SeedableRng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::cores::ALL_STARVED;
 use super::shedding::{IN_TIME, ask_for};
 use super::world::{World, machine_at};
 use crate::{Error, Result};
 
 /// Each with when it was asked.
-type Waits = Vec<(Instant, Result<Duration>)>;
+pub type Waits = Vec<(Instant, Result<Duration>)>;
 
-fn setting(name: &str, default: u64) -> u64 {
+pub fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
 
@@ -28,15 +29,15 @@ async fn start(nodes: u64) -> Arc<World> {
 }
 
 /// One user's scans, whose lengths in milliseconds go round.
-struct Stream<'a> {
-    user: &'static str,
-    lengths_ms: &'a [u64],
-    a_second: u64,
+pub struct Stream<'a> {
+    pub user: &'static str,
+    pub lengths_ms: &'a [u64],
+    pub a_second: u64,
 }
 
 impl Stream<'_> {
     /// Through any node but the one that is `spared`.
-    async fn send(&self, world: &World, seconds: u64, spared: Option<usize>) -> Waits {
+    pub async fn send(&self, world: &World, seconds: u64, spared: Option<usize>) -> Waits {
         let (mut asked, nodes, user) = (JoinSet::new(), world.nodes(), self.user);
         for &ms in self.lengths_ms.iter().cycle().take((self.a_second * seconds) as usize) {
             let mut drawn = std::iter::repeat_with(|| nodes[world.draw(0..nodes.len() as u64) as usize]);
@@ -52,11 +53,11 @@ impl Stream<'_> {
     }
 }
 
-fn answered(waits: &Waits) -> impl Iterator<Item = Duration> {
+pub fn answered(waits: &Waits) -> impl Iterator<Item = Duration> {
     waits.iter().filter_map(|(_, wait)| wait.clone().ok())
 }
 
-fn longest(waits: &Waits) -> Duration {
+pub fn longest(waits: &Waits) -> Duration {
     answered(waits).max().unwrap_or_default()
 }
 
@@ -133,6 +134,42 @@ async fn a_few_clients_that_each_wait_for_their_answer_are_never_refused() {
         }
     };
     join_all((0..8).map(client)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_long_bookings_of_a_dead_coordinator_refuse_nobody() {
+    let world = start(6).await;
+    let map = world.serving(0).unwrap().catalog.view().map;
+    let gate = machine_at(map.address(map.holders(0)[0]));
+    let (dying, other) = (world.serving((gate + 1) % 6).unwrap(), world.serving((gate + 2) % 6).unwrap());
+    assert!(ask_for(other.clone(), "ada", 8000).await.is_ok());
+    for _ in 0..20 {
+        let node = dying.clone();
+        dying.context.spawn(async move { drop(ask_for(node, "ada", 8000).await) });
+    }
+    sleep(Duration::from_secs(1)).await;
+    world.kill((gate + 1) % 6);
+    sleep(Duration::from_secs(3)).await;
+    ask_for(other, "ada", 8000).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_turns_ten_times_slower_soon_lets_in_only_what_it_can_do() {
+    let world = start(6).await;
+    let programs = Stream { user: "programs", lengths_ms: &[4], a_second: 50 };
+    let people = Stream { user: "people", lengths_ms: &[10, 40, 20, 100], a_second: 6 };
+    tokio::join!(people.send(&world, 10, None), programs.send(&world, 10, None));
+    ALL_STARVED.set(10);
+    let settled = Instant::now() + Duration::from_secs(3);
+    let (mut people, mut programs) = tokio::join!(people.send(&world, 30, None), programs.send(&world, 30, None));
+    [&mut people, &mut programs].into_iter().for_each(|waits| waits.retain(|(asked, _)| *asked > settled));
+    let [people_answered, programs_answered] = [&people, &programs].map(|it| answered(it).count() * 100 / it.len());
+    println!(
+        "later: {people_answered}% of the people within {:?}, and {programs_answered}% of the programs",
+        longest(&people)
+    );
+    assert!(people_answered > 25 && programs_answered < 10);
+    assert!(longest(&people) < 2 * IN_TIME);
 }
 
 #[tokio::test(start_paused = true)]

@@ -25,6 +25,7 @@ mod gates;
 mod gathering;
 mod history;
 mod keeping;
+mod laggards;
 mod leases;
 mod machines;
 mod overload;

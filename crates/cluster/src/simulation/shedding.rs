@@ -34,8 +34,13 @@ async fn ask(node: Arc<Node>, user: &str) -> Result<Duration> {
 }
 
 pub async fn ask_for(node: Arc<Node>, user: &str, ms: u64) -> Result<Duration> {
+    ask_to(node, user, Job::Scan(ms)).await
+}
+
+pub async fn ask_to(node: Arc<Node>, user: &str, job: Job) -> Result<Duration> {
+    let (Job::Scan(ms) | Job::ScanKept(ms)) = job else { unreachable!("only a scan is booked") };
     let (began, ticket) = (Instant::now(), Ticket::new(user, &format!("scan_{ms}"), Duration::from_secs(1)));
-    let work = Arc::new(Work { node: node.clone(), job: Job::Scan(ms) });
+    let work = Arc::new(Work { node: node.clone(), job });
     node.gatherer.gather_for(&ticket, work, &all_shards(&node), LatencyClass::Interactive).await?;
     Ok(began.elapsed())
 }

@@ -49,6 +49,8 @@ pub struct World {
     /// If present, the first nodes run the voters. Otherwise the catalog is an operator's etcd, and costs nothing.
     pub traffic: Mutex<Option<Traffic>>,
     founders: usize,
+    /// Among how many zones the founders are dealt, if they have any.
+    racks: Option<usize>,
     began: Instant,
     random: Mutex<(StdRng, DefaultHasher)>,
 }
@@ -152,7 +154,16 @@ impl World {
     }
 
     pub async fn found_on(random: StdRng, founders: usize, is_wild: bool, traffic: Option<Traffic>) -> Arc<World> {
-        let world = Arc::new(World {
+        World::unfounded(random, founders, is_wild, traffic).start_founders().await
+    }
+
+    /// With four shards for each node, as a real cluster has.
+    pub async fn found_in_racks(random: StdRng, founders: usize, racks: usize) -> Arc<World> {
+        World { racks: Some(racks), ..World::unfounded(random, founders, false, None) }.start_founders().await
+    }
+
+    fn unfounded(random: StdRng, founders: usize, is_wild: bool, traffic: Option<Traffic>) -> World {
+        World {
             is_wild,
             empties_stores: Mutex::default(),
             machines: Mutex::default(),
@@ -165,10 +176,15 @@ impl World {
             disturbed: Mutex::new(Instant::now()),
             traffic: Mutex::new(traffic),
             founders,
+            racks: None,
             began: Instant::now(),
             random: Mutex::new((random, DefaultHasher::new())),
-        });
-        (0..founders).for_each(|_| world.add_node());
+        }
+    }
+
+    async fn start_founders(self) -> Arc<World> {
+        let world = Arc::new(self);
+        (0..world.founders).for_each(|_| world.add_node());
         while world.nodes().into_iter().any(|node| world.serving(node).is_none()) {
             sleep(Duration::from_millis(100)).await;
         }
@@ -230,8 +246,9 @@ impl World {
     }
 
     pub fn add_node(self: &Arc<Self>) {
-        self.machines.lock().push(Machine::default());
-        let node = self.machines.lock().len() - 1;
+        let node = self.machines.lock().len();
+        let zone = self.racks.map(|racks| (node % racks).to_string());
+        self.machines.lock().push(Machine { zone, ..Machine::default() });
         self.start(node);
     }
 
@@ -281,7 +298,11 @@ impl World {
             cluster: Arc::new(claim.map_or_else(OnceLock::new, OnceLock::from)),
             founders: self.founders,
             founding: Arc::default(),
-            shard_count: if self.founders > 8 { 16 } else { 6 },
+            shard_count: match self.racks {
+                Some(_) => 4 * self.founders as u32,
+                None if self.founders > 8 => 16,
+                None => 6,
+            },
             verified_within: crate::VERIFIED_WITHIN,
             unreachable_timeout: Duration::from_secs(10),
             busy_for: Arc::new(move || started.elapsed() * slowness / 2),
