@@ -82,7 +82,11 @@ impl Account {
 
     /// Small writes, then refreshes and the like, and then captures and loads. Only the time that they take tells them apart.
     pub fn rank_in_bulk(&self) -> Rank {
-        Rank { class: if self.is_upkeep() { 1 + u8::from(self.cpu_time() >= SMALL_UPKEEP_FOR) } else { 3 }, due: None }
+        Rank { class: if self.is_upkeep() { 1 + u8::from(!self.is_small_upkeep()) } else { 3 }, due: None }
+    }
+
+    pub(crate) fn is_small_upkeep(&self) -> bool {
+        self.cpu_time() < SMALL_UPKEEP_FOR
     }
 
     pub(crate) fn is_upkeep(&self) -> bool {

@@ -72,6 +72,9 @@ pub(crate) struct Worker {
     pub running: Mutex<Running>,
     /// See `shares`.
     pub owes_pause: AtomicBool,
+    /// Whether that is for being one too many of its priority, and the tick at which it last was not.
+    pub is_surplus: AtomicBool,
+    pub last_turn: AtomicU64,
     /// See `line`.
     pub is_suspended: AtomicBool,
     /// Whether others are suspended for its sake.
@@ -245,6 +248,8 @@ impl Pool {
             polls: AtomicU64::new(0),
             running: Mutex::new(Running { job: None, priority: self.priority }),
             owes_pause: AtomicBool::new(false),
+            is_surplus: AtomicBool::new(false),
+            last_turn: AtomicU64::new(0),
             is_suspended: AtomicBool::new(false),
             has_core: AtomicBool::new(false),
             is_idle: AtomicBool::new(false),

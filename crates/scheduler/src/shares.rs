@@ -5,6 +5,9 @@
 //! ready to run, and at most that share of what the node has used. While a priority is in arrears, the threads above it sleep for a tick at their next checkpoint,
 //! except as many as there are cores which it could not use.
 //!
+//! Niceness also gives a priority more for each further thread, and work that is slow overlaps with more of its kind. A dozen threads of upkeep
+//! would leave the scans a third. So while anything above is ready to run, upkeep and bulk work each have one thread a core, and their others take turns.
+//!
 //! Only the node's own time is shared out. A priority that has cores to spare, or whose threads are blocked, is owed nothing.
 
 use std::sync::Arc;
@@ -22,6 +25,8 @@ const SHARES: [(Priority, Priority, f64); 2] =
 const CREDIT_FOR: Duration = Duration::from_millis(250);
 /// After a pause the threads run for so many ticks, since it is in vain where other processes take the cores.
 const TICKS_BETWEEN_PAUSES: u32 = 2;
+/// The kernel favours a thread that has just woken, whatever its niceness. So turns must not be short.
+const TICKS_A_TURN: u64 = 10;
 
 /// A thread in one tick.
 pub(crate) struct Usage {
@@ -35,6 +40,7 @@ pub(crate) struct Shares {
     /// In seconds of one core. Below zero it is a credit.
     arrears: [f64; 2],
     ticks_since_pause: u32,
+    ticks: u64,
 }
 
 impl Shares {
@@ -60,24 +66,51 @@ impl Shares {
         let starved = starved.filter(|_| self.ticks_since_pause >= TICKS_BETWEEN_PAUSES);
         self.ticks_since_pause = if starved.is_some() { 0 } else { self.ticks_since_pause.saturating_add(1) };
         let mut spare_cores = starved.map_or(0, |(_, ready)| *CORES - ready);
+        self.ticks += 1;
+        let surplus = [Priority::Upkeep, Priority::Bulk].map(|priority| self.surplus(threads, priority)).concat();
         for Usage { worker, priority, used } in threads {
             let mut pauses = starved.is_some_and(|(starved, _)| *priority < starved);
             if pauses && spare_cores > 0 && !used.is_zero() {
                 (spare_cores, pauses) = (spare_cores - 1, false);
             }
+            let is_surplus = surplus.iter().any(|it| Arc::ptr_eq(it, worker));
+            worker.is_surplus.store(is_surplus, Relaxed);
+            pauses |= is_surplus;
             worker.owes_pause.store(pauses, Relaxed);
             if pauses && let Some(job) = &worker.running.lock().job {
                 job.call_aside(crate::pool::pause_if_owed);
             }
         }
     }
+
+    /// The threads of a priority that are to leave the cores to its others in the next tick.
+    fn surplus<'a>(&self, threads: &'a [Usage], priority: Priority) -> Vec<&'a Arc<Worker>> {
+        let mut own = Vec::from_iter(
+            threads.iter().filter(|it| it.priority == priority && it.worker.is_busy()).map(|it| &it.worker),
+        );
+        let is_wanted_above =
+            |it: &Usage| it.priority < Priority::Upkeep && it.worker.is_busy() && it.worker.thread.is_ready_to_run();
+        if own.len() <= *CORES || !threads.iter().any(is_wanted_above) {
+            return Vec::new();
+        }
+        own.retain(|worker| worker.is_surplus.load(Relaxed) || worker.thread.is_ready_to_run());
+        let is_small =
+            |worker: &Worker| worker.running.lock().job.as_ref().is_some_and(|job| job.account.is_small_upkeep());
+        let waits = |worker: &Worker| worker.is_surplus.load(Relaxed) && !self.ticks.is_multiple_of(TICKS_A_TURN);
+        own.sort_by_cached_key(|worker| (!is_small(worker), waits(worker), worker.last_turn.load(Relaxed)));
+        let surplus = own.split_off(own.len().min(*CORES));
+        own.iter().for_each(|worker| worker.last_turn.store(self.ticks, Relaxed));
+        surplus
+    }
 }
 
 impl Worker {
     /// To be called on its own thread.
     pub(crate) fn pause_if_owed(&self) {
-        if self.owes_pause.swap(false, Relaxed) {
+        while self.owes_pause.swap(false, Relaxed) {
             std::thread::sleep(TICK);
+            // Or it would run until its next checkpoint in every tick.
+            self.owes_pause.store(self.is_surplus.load(Relaxed), Relaxed);
         }
     }
 }
