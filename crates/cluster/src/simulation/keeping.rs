@@ -16,6 +16,7 @@ use super::{
     CALM_BETWEEN_ROUNDS, HEALS_WITHIN, ROUNDS, await_copies, await_tidy, describe, fewest_copies, for_each_seed,
 };
 use super::{healthy, paused_runtime};
+use crate::catalog::lease::PINS_LISTED_MAX;
 use crate::catalog::{Keys, Transaction, record};
 use crate::control::retirement::retire;
 use crate::node::Node;
@@ -648,6 +649,27 @@ async fn what_had_a_name_when_a_voter_fell_silent_keeps_its_copies_while_that_ma
         sleep(MINUTE / 4).await;
         assert!(old.iter().all(|segment| world.copies_of(segment) == 0), "{way_out}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_names_than_a_heartbeat_lists_stay_for_a_silent_voter() {
+    let world = World::found_on(SeedableRng::seed_from_u64(0), 7, false, Some(Traffic::default())).await;
+    let (writer, mut files) = (node(&world, 6), vec![]);
+    let names = Vec::from_iter((0..PINS_LISTED_MAX + 5).map(|number| number.to_string()));
+    for name in &names {
+        files.extend(load(&writer, name).await);
+    }
+    sleep(MINUTE / 6).await;
+    world.kill(4);
+    sleep(MINUTE).await;
+    for name in &names {
+        drop_name(&writer, name).await;
+    }
+    sleep(MINUTE).await;
+    assert!(files.iter().all(|file| world.copies_of(file) >= COPIES));
+    world.mend();
+    sleep(MINUTE / 4).await;
+    assert!(files.iter().all(|file| world.copies_of(file) == 0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -153,6 +153,9 @@ impl Port {
         }
         world.carry(self.node, to).await?;
         world.machines.lock()[to].notices += usize::from(request.is_hearsay());
+        if matches!(request, Request::Read { is_repair: true, .. }) {
+            [self.node, to].into_iter().for_each(|node| super::cores::pay_for_chunk(&address(node)));
+        }
         let peer = world.machines.lock()[to].node.clone();
         let reply = match peer {
             Some(peer) => peer.context.stop.run_until_cancelled(peer.answer(Some(envelope), request)).await.flatten(),

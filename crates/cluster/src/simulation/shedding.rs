@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::client::{Job, Work, all_shards};
 use super::cores::{SLOW, take_core};
+use super::gates::{Stream, answered};
 use super::world::World;
 use crate::node::Node;
 use crate::{Error, LatencyClass, Place, Result, Ticket};
@@ -109,19 +110,31 @@ async fn repair_keeps_to_its_share_beside_late_scans_but_goes_on() {
     let world = start().await;
     let node = world.serving(0).unwrap();
     let write = node.committer.begin("large", Bytes::new()).await.unwrap();
-    let restore = async |byte| {
-        let staged = node.replicator.stage_bytes(write.id(), Place::Shard(0), vec![byte; 48 << 20].into()).await;
+    let restore = async |byte, mib: usize| {
+        let staged = node.replicator.stage_bytes(write.id(), Place::Shard(0), vec![byte; mib << 20].into()).await;
         let (segment, map) = (staged.unwrap().segment(), node.catalog.view().map);
         let others = (1..6).rev().map(|other| world.serving(other).unwrap());
         let mut others = others.filter(|other| !map.holders(0).contains(&other.catalog.view().me.unwrap()));
         sleep(Duration::from_secs(1)).await;
         let began = Instant::now();
         others.next().unwrap().fetcher.restore(segment).await.unwrap();
-        began.elapsed()
+        began..Instant::now()
     };
-    assert!(restore(1).await < Duration::from_secs(1));
-    let (took, _) = tokio::join!(restore(2), traffic(&world, "ada", 0..6, 2 * CAPACITY, 10));
-    assert!((Duration::from_secs(2)..Duration::from_secs(6)).contains(&took), "{took:?}");
+    let idle = restore(1, 48).await;
+    assert!(idle.end - idle.start < Duration::from_secs(1));
+    let scans = Stream { user: "ada", lengths_ms: &[1000 / CAPACITY], a_second: 2 * CAPACITY };
+    // The first overload begins as a burst, which may wait.
+    for (byte, mib, is_burst) in [(2, 48, true), (3, 48, false), (4, 8, false)] {
+        let (repair, waits) = tokio::join!(restore(byte, mib), scans.send(&world, 10, None));
+        let took = repair.end - repair.start;
+        assert!((Duration::from_secs(2) * mib as u32 / 48..Duration::from_secs(6)).contains(&took), "{took:?}");
+        let meanwhile =
+            waits.iter().filter(|(asked, wait)| wait.as_ref().is_ok_and(|wait| repair.contains(&(*asked + *wait))));
+        let (meanwhile, possible) = (meanwhile.count() as f64, CAPACITY as f64 * took.as_secs_f64());
+        assert!(meanwhile + 1.0 >= possible * 0.75, "{meanwhile} scans in {took:?}");
+        let in_time = answered(&waits).filter(|wait| *wait < IN_TIME).count() as u64;
+        assert!(is_burst || in_time > CAPACITY * 10 * 9 / 10, "{in_time}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -169,7 +182,7 @@ async fn a_node_that_is_cut_off_says_so_quickly() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_holder_keeps_the_work_that_no_other_can_do() {
+async fn unhedged_work_stays_with_a_late_holder() {
     let world = start().await;
     let node = world.serving(0).unwrap();
     SLOW.set(vec!["5".into()]);
