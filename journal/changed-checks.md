@@ -262,7 +262,7 @@ Two things that were tested have no twin under circuits: that a scenario does no
 | `scheduler/tests/it.rs`, three tests of head starts | They hold the same of the order of bulk work. One demanded a scan's niceness at first, and now demands upkeep's. |
 | `scheduler/tests/shares.rs` | Its capture is marked as long, where it waited for its head start to end. |
 | `pools.rs`, `a_short_scan_waits_for_no_long_one` | Both ask the one pool, with places. |
-| P77 and E47 of the list | They follow [the manual](../docs/limits.md#overload). Quotes are no longer shed. One with eight or fewer ahead can be, while others are. |
+| P77 and E47 of the list | They follow [the manual](../docs/limits.md#overload). Quotes are no longer shed. One with eight or fewer ahead can be, while others are. **A modest user has 1.6 times her patience, where she had about seven.** |
 
 ## The circuits' property test draws idioms
 
@@ -294,6 +294,7 @@ No second reader has seen these.
 | `a_store_that_was_not_mounted…` | It failed once: `whatif.unreadable` was empty, but a view still got `55000`, "still being migrated". **Less strict:** it now waits up to 120 s for that one refusal to end. Any other error fails it, and every answer is checked as before. |
 
 ## The second readers' repairs
+## Holders that fall behind
 
 No second reader has seen these.
 
@@ -314,3 +315,9 @@ No second reader has seen these.
 
 Three earlier changes had not been listed. `circuits_are_built_before_anyone_asks…` demands a followed circuit after a refresh, in place of a built one. `upserts.rs` takes `21000` and `23505` for each other in its random test, since either row may come first.
 `session/tests/it/changes.rs` has a helper for that, which its other callers do not use.
+| `nodes_that_take_no_calls_step_aside…` | **It failed, and the test was wrong.** It bounded a write at 1 s, of which its own client paused for a drawn 0 to 1,000 ms. Other draws gave a pause of 994 ms beside a write of 87. It now bounds the write without that pause, at 150 ms. |
+| `repair_keeps_to_its_share…` | The repair that the second reading asked for. Each chunk takes 10 ms of a core at both ends. Scans must keep three quarters of their rate meanwhile, and after the first burst nine tenths of the capacity must be in time. The former 8 MB are back beside the 48. |
+| `a_late_holder_keeps…` | It is now `unhedged_work_stays_with_a_late_holder`. |
+| `more_names_than_a_heartbeat_lists_stay_for_a_silent_voter` | The deleted test of `keeping.rs`, without its purges. |
+| The simulation's world | Hand-overs amid faults come from a pretended pace in place of processor time, about as often. So every seed takes another course. |
+| P77, E47 | **Weaker for those who ask more:** they are refused while a more modest user is refused or late on a full cluster, however few are ahead. |

@@ -26,6 +26,7 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be refused
 
 - By reading, a dead coordinator's bookings of 2 s or more still make the gate refuse other long statements until they lapse. [The probe](bugs/dead_coordinators_bookings_refuse_an_idle_cluster.md) is only for shorter scans.
+- `VALUES (1, …), (1, …) ON CONFLICT (k) DO UPDATE SET k = 9` gets `21000`. PostgreSQL inserts the second row, since the first has freed its key.
 - A clone was missing just after one of three nodes was killed. The script had not looked at the outcome of its `CREATE`.
 - A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.

@@ -42,7 +42,7 @@ Twelve machines, a new cluster for each run, in turn. "Even" is bc44894 with lev
 | Forty full scans, longest, s | 2.75, 2.78, cut off | 2.70, 2.69, 3.30 |
 | Busiest node's CPU time against the median | 1.28, 1.09, 1.56 | 1.07, 1.26, 1.33 |
 
-Captures and reruns gain a tenth or more in every round. Scenarios gain nothing that we can tell from noise, and lost in some rounds.
+Shards now follow [time by the clock](lagging-holders.md) instead. Captures and reruns gain a tenth or more in every round. Scenarios gain nothing that we can tell from noise, and lost in some rounds.
 A machine's speed also changes from minute to minute, which a slow average cannot follow. On 200 machines the busiest used 1.2 times the median.
 
 ## What went wrong

@@ -123,7 +123,7 @@ impl Cluster {
         let Some(ticket) = &self.ticket else { return Ok(work(None).await.0) };
         let booked = self.node.peers.book(ticket, guess, Reach::ThisNode).await?;
         let (outcome, cost) = work(Some(&booked.turn)).await;
-        booked.settle(ticket, cost);
+        booked.settle(ticket, cost, false);
         Ok(outcome)
     }
 

@@ -12,6 +12,7 @@ use crate::Error;
 use crate::catalog::record::Standing;
 use crate::disk::folder::Folder;
 use crate::disk::pulse::Pulse;
+use crate::gate::pace::Pace;
 use crate::retry::Backoff;
 
 /// The pause between two looks at something on this machine. What asks another follows [`crate::retry`].
@@ -99,6 +100,7 @@ pub(crate) struct Context {
     /// What the next heartbeat will say.
     pub standing: Mutex<Standing>,
     pub pulse: Pulse,
+    pub pace: Pace,
     /// Why the process must exit, once it must.
     pub failure: SetOnce<Error>,
 }

@@ -83,8 +83,14 @@ impl Node {
     ) -> Arc<Node> {
         Arc::new_cyclic(|node: &Weak<Node>| {
             let standing = Mutex::new(Standing { is_unsteady: true, ..Standing::default() });
-            let context =
-                Arc::new(Context { settings, stop, standing, pulse: Pulse::default(), failure: SetOnce::new() });
+            let context = Arc::new(Context {
+                settings,
+                stop,
+                standing,
+                pulse: Pulse::default(),
+                pace: Default::default(),
+                failure: SetOnce::new(),
+            });
             let catalog = CatalogClient::new(&context, backend, node.clone());
             let senders = Senders::new(&catalog);
             let peers = Peers::new(&context, &catalog, network, node.clone());

@@ -386,7 +386,7 @@ impl CatalogClient {
             has_an_empty_seat: seat.is_some_and(|it| !it.votes_here),
             logged: seat.map(|_| self.logged.load(Ordering::SeqCst)),
             fitness,
-            busy_for: (self.context.settings.busy_for)(),
+            served: self.context.pace.served(),
             seen: old.revision,
             pinned: listed.iter().map(|(.., superseded)| superseded.manifest).collect(),
             pinned_between: unlisted.first().zip(unlisted.last()).map(|((first, ..), (last, ..))| (*first, *last)),

@@ -1,11 +1,11 @@
 //! What the catalog holds.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::gate::pace::Served;
 use crate::{NodeId, Segment};
 
 /// Grows with every transaction. As the stamp of a key, 0 says that the key is absent.
@@ -147,8 +147,8 @@ pub struct Heartbeat {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub logged: Option<Revision>,
     pub fitness: Fitness,
-    /// See [`crate::context::Settings::busy_for`].
-    pub busy_for: Duration,
+    #[serde(default)]
+    pub served: Served,
     /// The revision that its cache had reached. The two lists are complete as of then.
     pub seen: Revision,
     /// The superseded manifests that its readers hold, or the latest of them.

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use super::levelling::Levelling;
 use super::parting::{Logs, Parting};
 use super::watchdog::Watchdog;
 use crate::catalog::cache::ControllerSeen;
@@ -38,9 +39,6 @@ const ABSENT_AFTER: Duration = Duration::from_secs(4);
 const LOST_AFTER: Duration = Duration::from_secs(15);
 /// The same when many are down, which is more likely an outage than a loss.
 const LOST_IN_OUTAGE_AFTER: Duration = Duration::from_secs(600);
-/// Work is levelled when the median node has been busy for so many heartbeats, since each tells its time only at a
-/// heartbeat.
-const LEVEL_AFTER_HEARTBEATS: u32 = 8;
 /// How many failed writes are listed of one sort, and in all.
 const FAILURES_KEPT: usize = 64;
 const FAILURES_KEPT_IN_ALL: usize = 512;
@@ -63,6 +61,7 @@ struct Controller<'a> {
     /// Those that it has lately made to the map.
     patches: Patches,
     logs: Logs,
+    levelling: Levelling,
     /// The superseded manifests that another side may name (`parting`). While they are held, this node sees to their copies.
     held: Vec<Arc<Pin>>,
 }
@@ -76,8 +75,6 @@ struct Heard {
     fresh: bool,
     /// Whether the controller has seen an earlier heartbeat in which this node asked to join.
     has_asked_before: bool,
-    /// Its `busy_for` when work was last levelled.
-    was_busy_for: Duration,
     /// The revision at which the controller first found this heartbeat older than a lease.
     silent_by: Option<Revision>,
 }
@@ -110,6 +107,7 @@ pub(crate) async fn stand_for_controller(context: Arc<Context>, catalog: Arc<Cat
                 secured_interruption: None,
                 patches: Patches::default(),
                 logs: Logs::default(),
+                levelling: Levelling::default(),
                 held: Vec::new(),
             }
             .serve(is_fit)
@@ -186,12 +184,9 @@ impl Controller<'_> {
             if is_stranger && self.catalog.view().map.find(address).is_none() {
                 continue;
             }
-            let was_busy_for =
-                before.get(address).map_or(heartbeat.busy_for, |heard| heard.was_busy_for.min(heartbeat.busy_for));
             let is_silent = since.elapsed() > LEASE;
             let silent_by = unchanged.and_then(|heard| heard.silent_by).or(is_silent.then_some(outcome.revision));
-            let heard =
-                Heard { heartbeat, stamp: stored.stamp, since, fresh, has_asked_before, was_busy_for, silent_by };
+            let heard = Heard { heartbeat, stamp: stored.stamp, since, fresh, has_asked_before, silent_by };
             self.heartbeats.insert(address.into(), heard);
         }
         let mut view = self.catalog.view();
@@ -251,8 +246,8 @@ impl Controller<'_> {
         if moves_shards {
             map.settle(|member| self.standing(member).is_some_and(|it| it.whole_by_map == view.map_stamp));
             map.balance();
-        } else if let Some(used) = self.take_usage(&map) {
-            map.level_work(&used);
+        } else {
+            self.level_work(&mut map);
         }
         self.strike_off(view, &mut map, &mut change);
         if map != *view.map {
@@ -408,15 +403,10 @@ impl Controller<'_> {
         }
     }
 
-    /// How busy each node that is up has been since this last gave an answer, if that is long enough to tell.
-    fn take_usage(&mut self, map: &Map) -> Option<BTreeMap<NodeId, f64>> {
+    fn level_work(&mut self, map: &mut Map) {
         let heard = map.up().filter_map(|node| Some((node, self.heartbeats.get(map.address(node))?)));
-        let used: BTreeMap<_, _> = heard.map(|(node, it)| (node, it.heartbeat.busy_for - it.was_busy_for)).collect();
-        if used.values().filter(|used| **used > HEARTBEAT * LEVEL_AFTER_HEARTBEATS).count() <= used.len() / 2 {
-            return None;
-        }
-        self.heartbeats.values_mut().for_each(|heard| heard.was_busy_for = heard.heartbeat.busy_for);
-        Some(used.into_iter().map(|(node, used)| (node, used.as_secs_f64())).collect())
+        let told = heard.map(|(node, heard)| (node, (heard.heartbeat.served, heard.stamp))).collect();
+        self.levelling.redraw(map, &told);
     }
 
     /// The last heartbeats of the nodes that may hold a lease, and of those that are back but not yet marked up.

@@ -6,6 +6,7 @@ pub(crate) mod controller;
 pub(crate) mod erasure;
 pub(crate) mod fitness;
 pub(crate) mod health;
+mod levelling;
 pub(crate) mod links;
 pub(crate) mod lookout;
 mod parting;

@@ -3,6 +3,7 @@
 //! The gate is the first holder of the first shard, so all nodes agree on it by their maps. If it is slow to answer, the first holders of
 //! two other shards are asked as well, and in the end the node's own ledger. The first ruling counts.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,9 +14,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::fills::LEASE;
-use super::ledger::Ledger;
+use super::ledger::{LAPSES_AFTER, Ledger};
 use super::ticket::Ticket;
-use super::{BookingId, GateCall, Ruling, Turn, UserLoad};
+use super::{BookingId, GateCall, Ruling, Settlement, Turn, UserLoad};
 use crate::transport::latency::{PingTimeout, listen_for};
 use crate::transport::message::{Reply, Request};
 use crate::transport::peers::Peers;
@@ -50,7 +51,7 @@ struct Claim {
     reach: Reach,
     /// Absent for this node itself.
     gates: Vec<Option<String>>,
-    cost: Option<(super::Shape, Duration)>,
+    settlement: Option<Settlement>,
 }
 
 /// Work that has been let in.
@@ -66,8 +67,13 @@ pub struct FillTurn {
 }
 
 impl Desk {
+    /// For another node.
     pub fn answer(&self, call: GateCall) -> Ruling {
-        self.ledger.lock().answer(call, Instant::now())
+        self.ledger.lock().answer(call, false, Instant::now())
+    }
+
+    fn answer_own(&self, call: GateCall) -> Ruling {
+        self.ledger.lock().answer(call, true, Instant::now())
     }
 
     /// The share of the cluster's time that is asked for, as far as this node has heard.
@@ -93,7 +99,7 @@ impl Desk {
 impl Peers {
     fn claim(self: &Arc<Self>, reach: Reach) -> Claim {
         let id = (self.context.settings.incarnation, self.desk.bids.fetch_add(1, Relaxed));
-        Claim { peers: self.clone(), id, reach, gates: Vec::new(), cost: None }
+        Claim { peers: self.clone(), id, reach, gates: Vec::new(), settlement: None }
     }
 
     /// A turn for work that is guessed to take each holder so long, unless the statement is refused.
@@ -140,7 +146,7 @@ impl Peers {
     pub fn overhear(self: &Arc<Self>, turn: &Turn) -> Option<Booked> {
         let is_new = self.desk.ledger.lock().overhear(turn, Instant::now());
         let claim =
-            || Claim { peers: self.clone(), id: turn.id, reach: Reach::ThisNode, gates: vec![None], cost: None };
+            || Claim { peers: self.clone(), id: turn.id, reach: Reach::ThisNode, gates: vec![None], settlement: None };
         is_new.then(|| Booked { turn: turn.clone(), claim: claim() })
     }
 
@@ -184,7 +190,7 @@ impl Claim {
             return ruling;
         }
         self.note_asked(None);
-        self.peers.desk.answer(call)
+        self.peers.desk.answer_own(call)
     }
 
     async fn ask_others(&mut self, call: &GateCall) -> Option<Ruling> {
@@ -212,19 +218,29 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         for gate in std::mem::take(&mut self.gates) {
-            let (peers, call) = (self.peers.clone(), GateCall::Release(self.id, self.cost));
+            let (peers, call) = (self.peers.clone(), GateCall::Release(self.id, self.settlement));
             match gate {
                 Some(address) => self.peers.context.spawn(async move { drop(peers.call_gate(&address, call).await) }),
-                None => drop(peers.desk.answer(call)),
+                None => drop(peers.desk.answer_own(call)),
             }
         }
     }
 }
 
 impl Booked {
-    /// The work is done, and has taken a holder so long.
-    pub fn settle(mut self, ticket: &Ticket, cost: Duration) {
-        self.claim.cost = Some((self.turn.shape, cost));
+    /// Keeps the booking for as long as this is polled.
+    pub async fn renew(&mut self) -> Infallible {
+        let began = Instant::now();
+        loop {
+            sleep(LAPSES_AFTER / 3).await;
+            let turn = Turn { due_in: self.turn.due_in.saturating_sub(began.elapsed()), ..self.turn.clone() };
+            self.claim.ask(GateCall::Renew(turn)).await;
+        }
+    }
+
+    /// The work is done, and has taken a holder so long. It `is_wide` if all holders had a part in it.
+    pub fn settle(mut self, ticket: &Ticket, cost: Duration, is_wide: bool) {
+        self.claim.settlement = Some(Settlement { shape: self.turn.shape, cost, is_wide });
         ticket.note_spent(cost);
         metrics::counter!("whatif_booked_microseconds_total", "user" => ticket.user.clone())
             .increment(cost.as_micros() as u64);
@@ -232,7 +248,8 @@ impl Booked {
 
     /// This node's part is done. The gate's price is the better one, if it has any, since this node may be a quick one.
     pub fn settle_overheard(mut self, cost: Duration) {
-        self.claim.cost = Some((self.turn.shape, if self.turn.is_measured { self.turn.price } else { cost }));
+        let cost = if self.turn.is_measured { self.turn.price } else { cost };
+        self.claim.settlement = Some(Settlement { shape: self.turn.shape, cost, is_wide: false });
     }
 }
 

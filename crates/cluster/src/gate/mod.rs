@@ -16,6 +16,7 @@
 //! | `ledger` | the rules, as a state machine without a clock or a network |
 //! | `demand`, `prices` | what it knows of users, and of the shapes of work |
 //! | `fills` | the rules for work that only fills the cache |
+//! | `pace` | how quickly a holder serves, by which shards change hands |
 //! | `desk` | how a node finds the gate, and does without it |
 //!
 //! **Every node has a ledger,** and enters the turns that pass through it. So any can take the gate's place at once, and a scan that
@@ -25,6 +26,7 @@ mod demand;
 pub(crate) mod desk;
 mod fills;
 mod ledger;
+pub(crate) mod pace;
 mod prices;
 pub(crate) mod ticket;
 
@@ -102,9 +104,20 @@ pub(crate) enum GateCall {
     Book(Bid),
     /// Asks to fill the cache for the sake of this statement's shape, or to go on with that.
     Fill(BookingId, u64),
-    /// The work is over. If it was done, this was its cost.
-    Release(BookingId, Option<(Shape, Duration)>),
+    /// The work is still under way. A gate that has not heard of it enters it now.
+    Renew(Turn),
+    /// The work is over, and perhaps done.
+    Release(BookingId, Option<Settlement>),
     Report,
+}
+
+/// What work has cost that was done.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Settlement {
+    pub shape: Shape,
+    pub cost: Duration,
+    /// Whether it went through the lines of all holders, and not only through one.
+    pub is_wide: bool,
 }
 
 /// What the gate replies.

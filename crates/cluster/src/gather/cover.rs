@@ -6,18 +6,18 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, OptionFuture, try_join};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::admission::Admission;
 use super::receipt::Partial;
 use super::task::AnyTask;
 use crate::catalog::view::View;
 use crate::context::UNREACHABLE_TIMEOUT;
-use crate::placement::GroupId;
-use crate::replication::repair::Repair;
+use crate::placement::{GroupId, Map};
 use crate::statement::StatementId;
 use crate::transport::latency::LatencyClass;
 use crate::transport::message::{Cost, GatherId, Receipt, Reply, Request, Role, TaskRequest, TaskResult};
@@ -133,34 +133,12 @@ impl History {
     }
 }
 
-/// Held while a request runs. Only hedged requests wait for one.
-type HedgedTurn<'a> = Option<tokio::sync::MutexGuard<'a, ()>>;
-
-/// Decides whether this node runs shards that it is asked to.
-pub(super) struct Admission {
-    repair: Arc<Repair>,
-    /// Held while a hedged request runs.
-    hedged_turn: tokio::sync::Mutex<()>,
-}
-
-impl Admission {
-    pub fn new(repair: Arc<Repair>) -> Admission {
-        Admission { repair, hedged_turn: tokio::sync::Mutex::default() }
-    }
-
-    /// `None` if the request is declined.
-    pub async fn accept(&self, role: Role, shards: &[Shard]) -> Option<HedgedTurn<'_>> {
-        if matches!(role, Role::IfReady | Role::Hedged) && !self.repair.has_all_of(shards) {
-            return None;
-        }
-        Some(OptionFuture::from((role == Role::Hedged).then(|| self.hedged_turn.lock())).await)
-    }
-}
-
 /// Why a node did not give a result.
 enum Miss {
     /// Another copy may do better.
     Here(Error),
+    /// It has the others, and perhaps circuits for them, but not yet these.
+    Unready(Vec<Shard>, Error),
     /// A relay could not reach all the shards.
     Beyond(Error),
     /// The task has waited in vain for something unreachable. The trouble may be in that node's own links.
@@ -210,11 +188,9 @@ impl Gather<'_> {
                     Ok(None) => return Ok(whole),
                     Ok(Some(part)) => {
                         let part = part?;
-                        whole.receipts.extend(part.receipts);
-                        whole.cost = whole.cost.with(part.cost);
                         // What combining left as many as before must not be combined again and again.
                         let is_few = part.outputs.len() < OUTPUTS_HELD_MAX;
-                        whole.outputs.extend(part.outputs);
+                        whole.add(part);
                         if self.latency == LatencyClass::Batch && is_few && whole.outputs.len() >= OUTPUTS_HELD_MAX {
                             // Beside the attempts: combining may need what one of them holds until it is polled.
                             attempts.push(self.combine(std::mem::take(&mut whole)).right_future());
@@ -341,7 +317,15 @@ impl Gather<'_> {
                 lag: history.lag.clone(),
                 ..History::default()
             };
-            self.cover(&shards, hedged).await
+            match self.cover(&shards, hedged).await {
+                Ok(part) => Ok(part),
+                // Only the laggard may have what the task needs. Its caller can do without that, once the node has been given up.
+                Err(error @ Error::Task { .. }) if !role.gathers() => {
+                    self.relief(node, &shards).await;
+                    Err(error)
+                }
+                Err(_) => std::future::pending().await,
+            }
         };
         let miss = tokio::select! {
             biased;
@@ -350,17 +334,47 @@ impl Gather<'_> {
                 Err(miss) => Some(miss),
             },
             () = self.time_to_race(node) => None,
-            Ok(part) = hedged => return Ok(part),
+            outcome = hedged => return outcome,
         };
         match miss {
             Some(Miss::Anywhere(error)) => Err(error),
             Some(Miss::Here(error)) => self.replace(node, &shards, history, error).await,
+            Some(Miss::Unready(lacking, error)) => self.divide(node, role, &shards, lacking, history, error).await,
             Some(Miss::Beyond(error)) => {
                 let _ = timeout(BUDGET_AWAITED_FOR, self.peers.budget.spend()).await;
                 self.replace(node, &shards, History { given_up_by: Some(role), ..history }, error).await
             }
             Some(Miss::Stranded(error)) => self.ask_other_holders(node, &shards, &history, error).await,
             None => self.race(node, request, &shards, self.without(node, &history)).await,
+        }
+    }
+
+    /// Leaves a node the shards that it has, and covers those that it lacks.
+    fn divide<'a>(
+        &'a self,
+        node: NodeId,
+        role: Role,
+        shards: &[Shard],
+        lacking: Vec<Shard>,
+        history: History,
+        error: Error,
+    ) -> BoxFuture<'a, Result<Partial>> {
+        let ready = Vec::from_iter(shards.iter().copied().filter(|shard| !lacking.contains(shard)));
+        async move {
+            let own = OptionFuture::from((!ready.is_empty()).then(|| self.attempt(node, role, ready, history.clone())));
+            let (mut whole, own) =
+                try_join(self.replace(node, &lacking, history, error), own.map(Option::transpose)).await?;
+            whole.add(own.unwrap_or_default());
+            Ok(whole)
+        }
+        .boxed()
+    }
+
+    /// Returns when the node was the first holder of these shards, and is that of none any more.
+    async fn relief(&self, node: NodeId, shards: &[Shard]) {
+        let leads = |map: &Map| shards.iter().any(|&shard| map.holders(shard)[0] == node);
+        while !leads(&self.view.map) || leads(&self.peers.catalog.view().map) {
+            sleep(BOOKED_LAG_FLOOR).await;
         }
     }
 
@@ -491,7 +505,7 @@ impl Gather<'_> {
         tokio::select! {
             biased;
             answer = request => answer.map_err(|miss| match miss {
-                Miss::Here(_) | Miss::Beyond(_) => error,
+                Miss::Here(_) | Miss::Unready(..) | Miss::Beyond(_) => error,
                 Miss::Stranded(error) | Miss::Anywhere(error) => error,
             }),
             () = self.lasting_silence(node) => Err(error),
@@ -525,10 +539,15 @@ impl Gather<'_> {
         let miss = |reply| match reply {
             Reply::Failed(error) => blame(error),
             Reply::Declined if role.gathers() => Miss::Beyond(Reply::Declined.into_error(address)),
+            Reply::Unready(lacking) => Miss::Unready(lacking, Reply::Declined.into_error(address)),
             other => Miss::Here(other.into_error(address)),
         };
         if Some(node) == self.view.me && self.retained_for.is_none() {
-            let _turn = self.admission.accept(role, shards).await.ok_or_else(|| miss(Reply::Declined))?;
+            let _turn = self
+                .admission
+                .accept(role, shards, self.turn.as_ref().map(|(turn, _)| turn))
+                .await
+                .map_err(|lacking| miss(Reply::Unready(lacking)))?;
             return self.run_here(shards, role).await.map_err(blame);
         }
         let whole = || self.encoded.get_or_init(|| self.task.encode_any()).clone();
@@ -563,8 +582,12 @@ impl Gather<'_> {
     pub(super) async fn run_here(&self, shards: &[Shard], role: Role) -> Result<Partial> {
         fail::fail_point!("gather::task", |_| std::process::abort());
         let turn = self.turn_now();
-        let overheard = turn.as_ref().filter(|_| role != Role::Hedged).and_then(|turn| self.peers.overhear(turn));
+        let own = turn.as_ref().filter(|_| role != Role::Hedged);
+        let overheard = own.and_then(|turn| self.peers.overhear(turn));
+        let in_hand =
+            own.filter(|turn| turn.class != Class::Long).map(|turn| (self.peers.context.pace.take_up(), turn.price));
         let (outputs, cost) = self.task.run_any(shards, turn.as_ref()).await?;
+        in_hand.into_iter().for_each(|(in_hand, price)| in_hand.finish(price));
         overheard.into_iter().for_each(|booked| booked.settle_overheard(cost));
         let node = self.view.me.unwrap_or_default();
         let receipts = shards.iter().map(|&shard| Receipt { shard, node }).collect();

@@ -4,9 +4,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use tokio::time::Instant;
 
-use super::cover::{Admission, Gather};
+use super::admission::Admission;
+use super::cover::Gather;
 use super::receipt::Complete;
 use super::retention::Retention;
 use super::task::{Handler, Task, typed};
@@ -95,7 +97,7 @@ impl Gatherer {
             (map.members.len() as u32, map.shard_count())
         };
         let is_wide = shards.len() > 1 && shards.len() * BOOKED_FROM_ONE_IN >= shard_count as usize;
-        let booked = match ticket.zip(guess).filter(|_| !is_light || (is_wide && nodes > 1)) {
+        let mut booked = match ticket.zip(guess).filter(|_| !is_light || (is_wide && nodes > 1)) {
             Some((ticket, guess)) => {
                 let guess = guess * shards.len() as u32 / shard_count;
                 Some(self.peers.book(ticket, guess, Reach::Cluster).boxed().await?)
@@ -131,12 +133,17 @@ impl Gatherer {
             biased;
             part = gather.all(shards) => part?,
             error = gather.is_stuck.wait().then(|_| self.peers.cut_off()), if guess.is_some() => return Err(error),
+            Some(never) = OptionFuture::from(booked.as_mut().map(|booked| booked.renew().boxed())) => match never {},
         };
         let outputs = part.outputs.into_iter().map(typed::<T>).collect();
         let complete = Complete::check(shards, &part.receipts, outputs)?;
         if let Some((booked, ticket)) = booked.zip(ticket) {
             let holders = if is_wide { complete.node_count() } else { nodes as usize };
-            booked.settle(ticket, part.cost.of_one_among(holders) + REQUEST_COST * u32::from(is_wide && nodes > 1));
+            booked.settle(
+                ticket,
+                part.cost.of_one_among(holders) + REQUEST_COST * u32::from(is_wide && nodes > 1),
+                is_wide,
+            );
         }
         Ok(complete)
     }
@@ -147,6 +154,7 @@ impl Gatherer {
         let began = Instant::now();
         let TaskRequest { role, latency, .. } = request;
         let shards = request.shards.len();
+        let (class, price_us) = request.turn.as_ref().map(|turn| (turn.class, turn.price.as_micros() as u64)).unzip();
         let caller = request.caller.clone();
         let reply = tokio::select! {
             biased;
@@ -158,7 +166,13 @@ impl Gatherer {
         match &reply {
             // A task's own errors are the client's to hear, and may quote its data.
             Ok(_) | Err(Error::Task { .. } | Error::Overloaded(_)) => {
-                tracing::debug!(parent: &span, shards, ?role, ?latency, elapsed_us, "served a request");
+                let (outcome, cost_us) = match &reply {
+                    Ok(Reply::Ran(result)) => ("ran", result.cost.most.as_micros() as u64),
+                    Ok(_) => ("declined", 0),
+                    Err(_) => ("failed", 0),
+                };
+                let class = class.map(tracing::field::debug);
+                tracing::debug!(parent: &span, shards, ?role, ?latency, elapsed_us, outcome, class, price_us, cost_us, "served a request");
             }
             Err(error) => tracing::warn!(parent: &span, shards, elapsed_us, %error, "a request failed"),
         }
@@ -171,7 +185,10 @@ impl Gatherer {
             self.peers.suspect(address);
         }
         let Some(handler) = self.handler.get() else { return Ok(Reply::Declined) };
-        let Some(_turn) = self.admission.accept(role, &request.shards).await else { return Ok(Reply::Declined) };
+        let _turn = match self.admission.accept(role, &request.shards, request.turn.as_ref()).await {
+            Ok(turn) => turn,
+            Err(lacking) => return Ok(Reply::Unready(lacking)),
+        };
         let retained_for = request.retained_for.filter(|_| !role.gathers()).map(|id| (id, request.shards.clone()));
         let work = self.clone().run_hosted(handler.clone(), request);
         Ok(Reply::Ran(match retained_for {

@@ -23,6 +23,7 @@
 //! That is exact by construction, and the receipts are checked at the end all the same. Everything is
 //! one tree of futures, so dropping its root cancels the work on every node (see also `retention`).
 
+mod admission;
 mod cover;
 pub(crate) mod gatherer;
 pub(crate) mod receipt;

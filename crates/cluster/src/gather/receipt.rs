@@ -15,6 +15,14 @@ pub(crate) struct Partial {
     pub cost: Cost,
 }
 
+impl Partial {
+    pub fn add(&mut self, other: Partial) {
+        self.receipts.extend(other.receipts);
+        self.outputs.extend(other.outputs);
+        self.cost = self.cost.with(other.cost);
+    }
+}
+
 impl Cost {
     pub fn with(self, other: Cost) -> Cost {
         Cost { sum: self.sum + other.sum, most: self.most.max(other.most) }

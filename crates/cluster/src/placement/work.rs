@@ -1,21 +1,21 @@
-//! Handing work from busy nodes to idle ones.
+//! Handing work from slow nodes to quick ones. `control/levelling.rs` says when.
 //!
-//! An answer waits for its slowest node, and like machines differ in speed by up to two times. A shard's second holder
-//! keeps it open anyway, so the two can trade ranks at no cost. What a node has used of its processor tells how dear a
-//! shard is to it, whether it is slow, has large shards or has other duties.
+//! An answer waits for its slowest node, and like machines differ in speed by up to two times. A shard's first two holders can trade ranks
+//! without moving any data. A node's pace tells how dear a shard is to it, whether it is slow, has large shards or has other duties.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use super::Map;
 use crate::{NodeId, Shard};
 
 /// How much less busy a shard's taker must stay than its giver was. Without it noise would hand shards to and fro.
 const GAIN_MIN: f64 = 1.1;
+const STEPS_A_SHARE: usize = 4;
 
 struct Load {
     /// The shards for which the node is asked first.
     shards: usize,
+    shards_max: usize,
     a_shard: f64,
 }
 
@@ -26,15 +26,37 @@ impl Load {
 }
 
 impl Map {
-    /// `used` is how busy each node has been since the last call. None gives or takes more than half its share.
-    pub fn level_work(&mut self, used: &BTreeMap<NodeId, f64>) {
-        let mut counts = BTreeMap::<NodeId, usize>::new();
-        self.holders.iter().for_each(|holders| *counts.entry(holders[0]).or_default() += 1);
-        let share = self.holders.len().div_ceil(counts.len());
-        let allowed = share.div_ceil(2)..=share + share / 2;
-        let load = |(node, shards)| Some((node, Load { shards, a_shard: used.get(&node)? / shards as f64 }));
-        let mut loads: BTreeMap<_, _> = counts.into_iter().filter_map(load).collect();
-        while let Some(shard) = self.best_to_hand_over(&loads, &allowed) {
+    /// For how many shards each node that takes any is asked first.
+    pub fn leads(&self) -> BTreeMap<NodeId, usize> {
+        let takers = self.members.iter().filter(|(_, member)| member.takes_shards());
+        let mut leads = BTreeMap::from_iter(takers.map(|(&node, _)| (node, 0)));
+        self.holders
+            .iter()
+            .filter_map(|holders| holders.first())
+            .for_each(|&first| *leads.entry(first).or_default() += 1);
+        leads
+    }
+
+    /// How many that would be if all were alike.
+    pub fn share(&self) -> usize {
+        self.holders.len().div_ceil(self.members.values().filter(|member| member.takes_shards()).count().max(1))
+    }
+
+    /// A node takes at most so many at once, since it has no circuits for them.
+    fn step(&self) -> usize {
+        self.share().div_ceil(STEPS_A_SHARE)
+    }
+
+    /// `paces` has how long each node takes for the same work on its shards. None comes to lead over half more than its share.
+    pub fn level_work(&mut self, paces: &BTreeMap<NodeId, f64>) {
+        let (share, step) = (self.share(), self.step());
+        let load = |(node, shards): (NodeId, usize)| {
+            let shards_max = (shards + step).min(share + share / 2);
+            Some((node, Load { shards, shards_max, a_shard: paces.get(&node)? / shards as f64 }))
+        };
+        let mut loads: BTreeMap<_, _> =
+            self.leads().into_iter().filter(|(_, shards)| *shards > 0).filter_map(load).collect();
+        while let Some(shard) = self.best_to_hand_over(&loads) {
             let holders = self.holders(shard);
             loads.entry(holders[0]).and_modify(|giver| giver.shards -= 1);
             loads.entry(holders[1]).and_modify(|taker| taker.shards += 1);
@@ -43,14 +65,30 @@ impl Map {
     }
 
     /// One from the busiest node that can give any, to the node that it burdens least.
-    fn best_to_hand_over(&self, loads: &BTreeMap<NodeId, Load>, allowed: &RangeInclusive<usize>) -> Option<Shard> {
+    fn best_to_hand_over(&self, loads: &BTreeMap<NodeId, Load>) -> Option<Shard> {
         let gains = (0..).zip(&self.holders).filter_map(|(shard, holders)| {
             let (giver, taker) = (loads.get(&holders[0])?, loads.get(holders.get(1)?)?);
-            let is_allowed = giver.shards > *allowed.start() && taker.shards < *allowed.end();
-            let is_gain = is_allowed && taker.with(1) * GAIN_MIN < giver.with(0);
+            let is_gain = taker.shards < taker.shards_max && taker.with(1) * GAIN_MIN < giver.with(0);
             is_gain.then_some(((giver.with(0), -taker.with(1)), shard))
         });
         gains.reduce(|best, next| if next.0 > best.0 { next } else { best }).map(|(_, shard)| shard)
+    }
+
+    /// Hands over all of a node's shards whose second holder may take them. Tells how many.
+    pub fn relieve(&mut self, node: NodeId, may_take: impl Fn(NodeId) -> bool) -> usize {
+        let moves =
+            |shard: &Shard| matches!(*self.holders(*shard), [first, second, ..] if first == node && may_take(second));
+        let shards = Vec::from_iter((0..self.shard_count()).filter(moves));
+        shards.iter().for_each(|&shard| self.hand_over(shard));
+        shards.len()
+    }
+
+    /// Returns a few of the shards that a node has handed over. Tells whether it had any.
+    pub fn give_back(&mut self, node: NodeId) -> bool {
+        let own = self.handed_over.iter().copied().filter(|&shard| self.holders(shard)[1] == node);
+        let shards = Vec::from_iter(own.take(self.step()));
+        shards.iter().for_each(|&shard| self.hand_over(shard));
+        !shards.is_empty()
     }
 
     /// Also hands it back.

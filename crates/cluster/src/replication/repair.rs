@@ -139,9 +139,14 @@ impl Repair {
         self.wanted.notify_one();
     }
 
-    pub fn has_all_of(&self, shards: &[Shard]) -> bool {
+    /// Those of them that this node does not have whole.
+    pub fn lacking_among(&self, shards: &[Shard]) -> Vec<Shard> {
         let whole = self.whole_shards.lock();
-        shards.iter().all(|shard| whole.contains(shard))
+        shards.iter().copied().filter(|shard| !whole.contains(shard)).collect()
+    }
+
+    pub fn has_all_of(&self, shards: &[Shard]) -> bool {
+        self.lacking_among(shards).is_empty()
     }
 
     /// Whether the last pass could not tell what is on the disk, and so has done nothing.

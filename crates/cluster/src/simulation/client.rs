@@ -71,8 +71,10 @@ pub async fn read_everywhere(world: &Arc<World>) {
     }
 }
 
-pub async fn write(world: &Arc<World>, index: usize, name: &'static str) {
-    let Some(node) = world.serving(index) else { return };
+/// Tells for how long the client itself has paused in the midst of it.
+pub async fn write(world: &Arc<World>, index: usize, name: &'static str) -> Duration {
+    let mut paused = Duration::ZERO;
+    let Some(node) = world.serving(index) else { return paused };
     let kind = match world.draw(0..4) {
         _ if name == NAMES[0] => Kind::Append,
         0 => Kind::Drop,
@@ -88,7 +90,8 @@ pub async fn write(world: &Arc<World>, index: usize, name: &'static str) {
         let filling = Arc::new(Work { node: node.clone(), job: Job::Fill(write.id(), number) });
         let outputs = node.gatherer.gather(filling, &all_shards(&node), LatencyClass::Batch).await?.into_outputs();
         let staged: Vec<_> = outputs.into_iter().flat_map(|output| output.staged).collect();
-        world.pass_time(0..1000).await;
+        paused = Duration::from_millis(world.draw(0..1000));
+        sleep(paused).await;
         let losses_before = losses();
         let check_copies = || {
             let machines = world.machines.lock();
@@ -111,6 +114,7 @@ pub async fn write(world: &Arc<World>, index: usize, name: &'static str) {
         Some(Err(_)) => Ending::Refused,
     };
     world.history.lock().end(number, ending);
+    paused
 }
 
 pub async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Duration) -> Option<Vec<u64>> {

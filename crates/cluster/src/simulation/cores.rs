@@ -29,6 +29,7 @@ thread_local! {
 
 /// A shard without a circuit is so much dearer.
 pub const UNBUILT_TIMES: u64 = 5;
+const CHUNK_TAKES: Duration = Duration::from_millis(10);
 const BUILT_IN: Duration = Duration::from_secs(5);
 
 pub fn is_built(node: &Node, shard: Shard) -> bool {
@@ -44,6 +45,10 @@ pub async fn build(node: &Node, shard: Shard) {
             built.get_or_insert_default().insert((node.context.settings.address.clone(), shard))
         });
     }
+}
+
+pub fn has_scanned() -> bool {
+    ARRIVALS.get() > 0
 }
 
 /// In a line until it is dropped.
@@ -65,6 +70,17 @@ fn join(address: &str, class: Class, due: Instant, id: (u64, u64)) -> Stay {
 /// Nothing else gets the core meanwhile.
 pub fn take_core(address: &str) -> impl Drop + use<> {
     join(address, Class::Light, Instant::now(), (0, 0))
+}
+
+/// Each end of a chunk of repair takes that from the scans.
+pub fn pay_for_chunk(address: &str) {
+    if has_scanned() {
+        let core = take_core(address);
+        tokio::spawn(async move {
+            sleep(CHUNK_TAKES).await;
+            drop(core);
+        });
+    }
 }
 
 /// Gives the processor time.

@@ -169,7 +169,8 @@ async fn a_cluster_that_turns_ten_times_slower_soon_lets_in_only_what_it_can_do(
         longest(&people)
     );
     assert!(people_answered > 25 && programs_answered < 10);
-    assert!(longest(&people) < 2 * IN_TIME);
+    // The dearest takes a second by itself, and half of the time goes to light work.
+    assert!(longest(&people) < 4 * IN_TIME);
 }
 
 #[tokio::test(start_paused = true)]

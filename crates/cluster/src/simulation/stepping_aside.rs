@@ -159,8 +159,9 @@ async fn nodes_that_take_no_calls_step_aside_and_lose_their_shards_until_they_do
         sleep(Duration::from_secs(45)).await;
         check_aside(&world, &closed).await;
         let began = Instant::now();
-        write(&world, 0, NAMES[0]).await;
-        assert!(began.elapsed() < Duration::from_secs(1), "{:?} beside {closed:?}", began.elapsed());
+        let paused = write(&world, 0, NAMES[0]).await;
+        let took = began.elapsed() - paused;
+        assert!(took < Duration::from_millis(150), "{took:?} beside {closed:?}");
         let map = world.serving(0).unwrap().catalog.view().map;
         assert_eq!(map.members.keys().filter(|node| !map.holds_shards(**node)).count(), closed.len());
     }

@@ -279,7 +279,6 @@ impl World {
         if self.machines.lock()[index].folder.files.contains_key(TOMBSTONE_FILE) {
             return self.take_away(index);
         }
-        // Some nodes are much busier than others, so that shards are handed over in the midst of faults.
         let (started, slowness) = (Instant::now(), 1 + index as u32 % 3);
         let port = Arc::new(Port { world: Arc::downgrade(self), node: index });
         let claim = self.machines.lock()[index].folder.claim;
@@ -312,6 +311,17 @@ impl World {
         };
         let node = Node::new(settings, port.clone(), port.clone(), port, CancellationToken::new());
         self.machines.lock()[index].node = Some(node.clone());
+        // Some nodes seem much slower than others, so that shards are handed over in the midst of faults.
+        let (context, has_scans) = (node.context.clone(), self.racks.is_some());
+        node.context.spawn(async move {
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                if has_scans || super::cores::has_scanned() {
+                    return;
+                }
+                context.pace.pretend(Duration::from_millis(1250) * slowness, Duration::from_secs(1));
+            }
+        });
         let world = self.clone();
         node.context.clone().spawn(async move {
             match node.join(|_| Ok(())).await {

@@ -70,7 +70,7 @@ pub(crate) enum Request {
         /// Whether they go on through the relays of their groups.
         is_for_branch: bool,
     },
-    /// Run a task, and answer with `Ran` or `Declined`.
+    /// Run a task, and answer with `Ran`, `Unready` or `Declined`.
     Run(TaskRequest),
     /// A gather is over, so its work need not be retained.
     Forget(GatherId),
@@ -158,6 +158,8 @@ pub(crate) enum Reply {
     Done,
     Failed(Error),
     Declined,
+    /// Of the shards that it was asked to run, the node would have to fetch these first.
+    Unready(Vec<Shard>),
     Confirmed(Confirmation),
     Carried(CatalogAnswer),
     Relayed(Vec<Option<Reply>>),
