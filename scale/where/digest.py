@@ -17,7 +17,7 @@ NAMED = re.compile(r"/\* (\S+) \*/")
 
 def main() -> None:
     all_until = float(sys.argv[1])
-    print("statement,role,ended_unix_s,ms,name")
+    print("statement,role,ended_unix_s,ms,name,outcome,price_us,cost_us")
     for line in sys.stdin:
         event = json.loads(line) if line.startswith("{") and '"elapsed_us"' in line else {}
         statement, named = event.get("span", {}).get("id"), NAMED.search(event.get("sql", ""))
@@ -25,7 +25,8 @@ def main() -> None:
         if statement and role and event.get("sqlstate", SUCCESS) == SUCCESS:
             ended = datetime.fromisoformat(event["timestamp"]).timestamp()
             if ended < all_until or statement[-1] in "0123":
-                print(statement[-8:], role, f"{ended:.4f}", f"{event['elapsed_us'] / 1e3:.1f}", named[1] if named else "", sep=",")
+                print(statement[-8:], role, f"{ended:.4f}", f"{event['elapsed_us'] / 1e3:.1f}", named[1] if named else "",
+                      *(event.get(field, "") for field in ["outcome", "price_us", "cost_us"]), sep=",")
 
 
 main()
