@@ -47,11 +47,6 @@ impl Key {
     pub(crate) fn part(&self, part: &impl Serialize) -> Key {
         Key::new(self.manifest, &(self.digest, part))
     }
-
-    /// A number that looks random, and is the same on every node.
-    pub(crate) fn scatter(&self) -> u32 {
-        u32::from_le_bytes(*self.digest.first_chunk().expect("a digest is longer"))
-    }
 }
 
 /// So a flood of shapes leaves little work behind.
@@ -129,6 +124,10 @@ impl Cache {
 
     pub(crate) fn quota_bytes(&self) -> usize {
         self.quota_bytes
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.state.lock().bytes
     }
 
     pub fn get<T: Send + Sync + 'static>(&self, key: &Key) -> Option<Arc<T>> {

@@ -14,6 +14,7 @@ use term_executor::Batch;
 
 use crate::budget::Budget;
 use crate::cache::Cache;
+use crate::cached::Declined;
 use crate::crowding::Line;
 use crate::exchange::{DiskFaults, Inboxes};
 use crate::open_terms::OpenTerms;
@@ -60,9 +61,12 @@ pub struct Node {
     pub reservations: Arc<tables::Reservations>,
     pub(crate) asked: Asked,
     pub(crate) companies: Companies,
+    pub(crate) declined: Declined,
     pub(crate) room: Room,
     pub(crate) table_executor: table_executor::Executor,
     pub(crate) open_terms: OpenTerms,
+    /// What the caches and the open terms may take together, unless all those terms are in use.
+    kept_bytes_max: usize,
     pub(crate) shuffles: Queue,
     pub(crate) disk_faults: DiskFaults,
     pub(crate) stand_ins: StandIns,
@@ -82,14 +86,16 @@ impl Node {
             pools: PriorityPools::new(cores, share(6)),
             transit: Budget::new(share(4)),
             cache: Cache::new(share(2), ["whatif_cache_bytes", "whatif_cache_evictions_total"]),
-            circuits: Cache::new(share(4), ["whatif_circuit_bytes", "whatif_circuit_evictions_total"]),
+            circuits: Cache::new(share(5), ["whatif_circuit_bytes", "whatif_circuit_evictions_total"]),
             lakes: Arc::new(Lakes::new(stores, share(1))),
             reservations: Arc::default(),
             asked: Asked::default(),
             companies: Companies::default(),
-            room: Room::new(share(4), cores),
+            declined: Declined::default(),
+            room: Room::new(share(5), cores),
             table_executor: table_executor::Executor::new(share(5), scratch)?,
             open_terms: OpenTerms::new(share(6)),
+            kept_bytes_max: share(8),
             shuffles: Queue::new(
                 "queries that move rows between shards",
                 MAX_SHUFFLES,
@@ -101,6 +107,11 @@ impl Node {
             inboxes: Arc::default(),
             crowded_out: Default::default(),
         })
+    }
+
+    /// A circuit has its own copy of most terms that it serves, so those lie idle. They are to leave statements their memory.
+    pub(crate) fn close_idle_terms(&self) {
+        self.open_terms.limit_idle(self.kept_bytes_max.saturating_sub(self.circuits.bytes() + self.cache.bytes()));
     }
 
     /// Ends when a cache has been given a value whose manifest is not known to be current.

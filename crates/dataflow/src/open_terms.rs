@@ -7,6 +7,7 @@
 //! Plain LRU would do badly there: a scan of terms that are a little too large would push out each segment just before it
 //! is wanted again, and the small replicated levels that serve everyday scenarios with it. So a shard's terms displace
 //! only other shards' terms, and only those that have been idle for a while, or that nobody has asked for yet.
+//! Such idle terms also give way to circuits and cached levels.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -56,6 +57,8 @@ type Key = (Segment, Option<usize>);
 struct State {
     open: BTreeMap<Key, Open>,
     bytes: usize,
+    /// With more open than this, no shard's terms stay idle.
+    idle_limit_bytes: usize,
     /// Many scenarios may want a segment at once, and only the first should read it. They share its failure too,
     /// or each would wait out a timeout in its turn.
     opening: HashMap<Segment, Weak<OnceCell<Result<Terms>>>>,
@@ -86,14 +89,18 @@ impl Open {
 
 impl OpenTerms {
     pub fn new(limit_bytes: usize) -> OpenTerms {
-        OpenTerms { limit_bytes, state: Mutex::default(), room_mib: Semaphore::new(room_mib(limit_bytes)) }
+        let state = Mutex::new(State { idle_limit_bytes: limit_bytes, ..State::default() });
+        OpenTerms { limit_bytes, state, room_mib: Semaphore::new(room_mib(limit_bytes)) }
     }
 
     /// About the most that a reader of these positions would hold of a segment for itself alone.
     pub fn unkept_bytes(&self, segment: Segment, positions: &[usize]) -> usize {
         let pieces = self.pieces(segment, positions, Reason::Asked);
         let is_open = positions.iter().all(|position| pieces.iter().any(|piece| piece.has(*position)));
-        if is_open || self.would_keep(segment, Reason::Warming) { 0 } else { 2 * segment.bytes() as usize }
+        let state = self.state.lock();
+        let has_free_room = self.could_hold(state.bytes as u64 + segment.bytes() * GROWTH_MAX as u64);
+        let is_kept = is_open || has_free_room || state.open.contains_key(&(segment, None));
+        if is_kept { 0 } else { 2 * segment.bytes() as usize }
     }
 
     /// Waits until a run may hold that much. Long runs share a core, so without this each would hold a copy.
@@ -172,6 +179,18 @@ impl OpenTerms {
         state.bytes = state.open.values().map(|open| open.bytes).sum();
     }
 
+    /// Closes shards' terms that are idle, while more than so much is open, and warms none beyond that.
+    pub fn limit_idle(&self, bytes: usize) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.idle_limit_bytes = bytes.min(self.limit_bytes);
+        if state.bytes > bytes {
+            let idle =
+                state.open.iter().filter(|(key, open)| !is_replicated(&key.0) && open.is_idle(now, GIVES_WAY_AFTER));
+            let idle = idle.map(|(key, _)| *key).collect();
+            state.close_until(idle, bytes);
+        }
+    }
+
     /// Closes about so many bytes, the shards' first. Tells how many it has.
     pub fn give_way(&self, bytes: usize) -> usize {
         let Some(mut state) = self.state.try_lock() else { return 0 };
@@ -202,7 +221,7 @@ impl OpenTerms {
         match reason {
             Reason::Building => return None,
             Reason::Warming if !is_replicated(&new) => {
-                return self.could_hold((state.bytes + bytes) as u64).then(Vec::new);
+                return (state.bytes + bytes <= state.idle_limit_bytes / 8 * 7).then(Vec::new);
             }
             _ if lacking_bytes == 0 => return Some(vec![]),
             _ => {}

@@ -72,6 +72,7 @@ pub async fn keep_warm(dataflow: Dataflow, prepare: fn(&Entry), warmed: fn(&Data
         loop {
             let names = cluster.known_manifests();
             node.cache.keep_only(names.iter().map(|(_, manifest)| *manifest).collect());
+            node.close_idle_terms();
             swept.notify_one();
             let some_linger = dataflow.sweep_circuits(&names).await;
             tokio::time::sleep(PASS_GAP).await;

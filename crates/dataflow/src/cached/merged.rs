@@ -31,6 +31,10 @@ impl Errand for Merge {
         self.0.with_step(last).piece(&[], Arc::default()).await
     }
 
+    fn rows_max(&self) -> u64 {
+        self.0.rows_max
+    }
+
     fn bytes(piece: &Piece) -> usize {
         piece.bytes()
     }

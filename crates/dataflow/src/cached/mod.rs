@@ -12,6 +12,7 @@
 //! together, so **the plan must give the same rows each time**. Like terms are added up in full, within
 //! each piece, so that even their number follows from the key.
 
+mod declined;
 mod merged;
 mod owned;
 mod sharded;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use tables::{Format, Relation};
 use term_executor::{Answer, Encoder, Layout, Part, Summary, Terms};
 
+pub(crate) use self::declined::Declined;
 pub(crate) use self::merged::Merge;
 pub(crate) use self::owned::OwnedRequest;
 pub(crate) use self::sharded::{FillRequest, Spread};

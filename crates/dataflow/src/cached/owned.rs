@@ -1,6 +1,6 @@
 //! A cached value that takes many nodes to make, and that any node may want.
 //!
-//! Its key picks a shard, and whoever is asked for that shard is its *owner*, who alone has it made. So the gather finds a
+//! Its lineage, or else its key, picks a shard, and whoever is asked for that shard is its *owner*, who alone has it made. So the gather finds a
 //! stand-in for an owner that is down, as it does for any holder. A thousand nodes may want the value, so each asks a *relay*
 //! in its own placement group, which is picked in the same way, and only the relays ask the owner. All three keep what they get.
 
@@ -12,6 +12,7 @@ use exact::{Code, Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::declined::Lineage;
 use super::{Effort, to_keep};
 use crate::cache::Key;
 use crate::node::Dataflow;
@@ -29,6 +30,8 @@ pub(crate) trait Errand: Clone + Serialize + DeserializeOwned + Send + Sync + 's
     type Value: Serialize + DeserializeOwned + Send + Sync;
 
     fn make(&self, step: &Step) -> impl Future<Output = Result<Arc<Self::Value>>> + Send;
+
+    fn rows_max(&self) -> u64;
 
     fn bytes(value: &Self::Value) -> usize;
 }
@@ -74,13 +77,7 @@ impl<E: Errand, S> Owned<E, S> {
 impl<E: Errand> Owned<E> {
     async fn obtain(&self) -> Result<Arc<E::Value>> {
         let making = async {
-            let made = match (self.role, self.effort) {
-                (Role::Owner, Effort::Make) => self.errand.make(&self.step).await.inspect(|_| {
-                    metrics::counter!("whatif_cache_fills_total", "kind" => E::KIND).increment(1);
-                }),
-                (Role::Owner, Effort::Fetch) => Err(Error::new(Code::NOT_MADE, "its owner has not made it yet")),
-                _ => self.fetch().await,
-            };
+            let made = if self.role == Role::Owner { self.make().await } else { self.fetch().await };
             to_keep(made, E::bytes)
         };
         // One node may have several roles at once, and must not wait for itself. An analyst waits for what is being made at
@@ -89,9 +86,30 @@ impl<E: Errand> Owned<E> {
         Result::clone(&*self.step.dataflow.node.cache.get_or_make_in_line(self.key, line, making).await?)
     }
 
+    async fn make(&self) -> Result<Arc<E::Value>> {
+        let (declined, rows_max) = (&self.step.dataflow.node.declined, self.errand.rows_max());
+        let lineage = Lineage::of(E::KIND, &self.step);
+        lineage.map_or(Ok(()), |lineage| declined.check(lineage, rows_max))?;
+        if self.effort == Effort::Fetch {
+            return Err(Error::new(Code::NOT_MADE, "its owner has not made it yet"));
+        }
+        let made = self.errand.make(&self.step).await;
+        match (&made, lineage) {
+            (Ok(_), _) => metrics::counter!("whatif_cache_fills_total", "kind" => E::KIND).increment(1),
+            (Err(error), Some(lineage)) if error.code == Code::DECLINED => {
+                metrics::counter!("whatif_cache_fills_total", "kind" => "declined").increment(1);
+                declined.note(lineage, rows_max);
+            }
+            _ => {}
+        }
+        made
+    }
+
     async fn fetch(&self) -> Result<Arc<E::Value>> {
         let dataflow = &self.step.dataflow;
-        let owner = self.key.scatter() % dataflow.cluster.shard_count();
+        let digest = Lineage::of(E::KIND, &self.step).map_or(self.key.digest(), |lineage| lineage.digest);
+        let owner =
+            u32::from_le_bytes(*digest.first_chunk().expect("a digest is longer")) % dataflow.cluster.shard_count();
         let shard = if self.role == Role::Reader { dataflow.cluster.counterpart_nearby(owner) } else { owner };
         let role = if shard == owner { Role::Owner } else { Role::Relay };
         let job = Owned { role, ..self.with_step(self.step.clone()) };

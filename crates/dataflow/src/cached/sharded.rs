@@ -60,6 +60,10 @@ impl Errand for Spread {
         check_rows(summary.rows, self.recipe.rows_max).map(|()| summary.into())
     }
 
+    fn rows_max(&self) -> u64 {
+        self.recipe.rows_max
+    }
+
     fn bytes(summary: &Summary) -> usize {
         tables::encode(summary).len()
     }

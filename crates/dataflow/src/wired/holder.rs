@@ -28,8 +28,8 @@ use crate::input::{Input, batch_of};
 use crate::pools::Permit;
 use crate::step::{Started, Step};
 
-/// A node's shards get a further circuit, and so a further core, for each so many terms.
-const RUN_TERMS_MIN: u64 = 250_000;
+/// A node's shards get a further circuit, and so a further core, for each so many terms. To run them takes about a pass's fixed cost.
+const RUN_TERMS_MIN: u64 = 400_000;
 /// However far the thresholds shrink, a scenario has this much memory in a circuit.
 const ANSWER_BYTES_MIN: usize = 256 << 10;
 

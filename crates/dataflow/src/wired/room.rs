@@ -12,6 +12,7 @@
 //! So of two that are asked about equally often, the first stays. Work is counted and not timed: all holders see the same scenarios, and
 //! should keep the same circuits, since a scenario waits for the slowest.
 //!
+//! The last of the room is only for small circuits, so that those are kept beside any large ones.
 //! The node remembers how much a stage's circuits need, over refreshes too, and tries no build with less.
 
 use std::collections::{HashMap, VecDeque};
@@ -46,9 +47,8 @@ pub(super) type StageId = [u8; 32];
 
 /// One node's.
 pub(crate) struct Room {
-    /// The rest of the cache's quota is for backlogs that grow.
-    limit_bytes: usize,
-    circuit_bytes_max: usize,
+    /// That of the cache.
+    quota_bytes: usize,
     stages: Mutex<HashMap<StageId, Stage>>,
     pressed_at: Mutex<Option<Instant>>,
     /// For half of the cores, so that a refresh never waits for builds. Those that are made ahead first wait for each other.
@@ -97,6 +97,12 @@ pub(super) fn idle_max(work: u64) -> Duration {
     IDLE_A_ROW.mul_f64(work as f64).max(IDLE_MIN)
 }
 
+fn all_but<'a>(tenants: &'a [Tenant], places: &[usize]) -> impl Iterator<Item = &'a Tenant> + Clone + use<'a> {
+    let mut stays = vec![true; tenants.len()];
+    places.iter().for_each(|place| stays[*place] = false);
+    tenants.iter().zip(stays).filter_map(|(tenant, stays)| stays.then_some(tenant))
+}
+
 impl Stage {
     fn scanned_since(&self, since: Instant) -> u64 {
         self.scans.iter().filter(|(at, _)| *at >= since).map(|(_, work)| work).sum()
@@ -128,13 +134,25 @@ impl Room {
     pub fn new(quota_bytes: usize, cores: usize) -> Room {
         let builders = (cores / 2).max(1);
         Room {
-            limit_bytes: quota_bytes / 8 * 7,
-            circuit_bytes_max: quota_bytes / 2,
+            quota_bytes,
             stages: Mutex::default(),
             pressed_at: Mutex::default(),
             builders: Semaphore::new(builders),
             ahead: Semaphore::new(builders),
         }
+    }
+
+    fn circuit_bytes_max(&self) -> usize {
+        self.quota_bytes / 2
+    }
+
+    /// The most that a circuit may take beside these. What is left of the quota is for backlogs that grow.
+    fn beside<'a>(&self, staying: impl Iterator<Item = &'a Tenant> + Clone) -> usize {
+        let [small_bytes, large_limit, limit] = [1, 54, 62].map(|sixty_fourths| self.quota_bytes / 64 * sixty_fourths);
+        let sizes = staying.map(|tenant| tenant.bytes);
+        let large_bytes = sizes.clone().filter(|bytes| *bytes > small_bytes).sum();
+        let as_large = large_limit.saturating_sub(large_bytes).min(self.circuit_bytes_max());
+        as_large.max(small_bytes).min(limit.saturating_sub(sizes.sum()))
     }
 
     fn with<T>(&self, id: StageId, work: impl FnOnce(&mut Stage) -> T) -> T {
@@ -171,12 +189,10 @@ impl Room {
     pub(super) fn offer(&self, claim: &Claim, tenants: &[Tenant], now: Instant) -> Option<usize> {
         let pressed_at = self.pressed_at.lock().filter(|at| now.saturating_duration_since(*at) < PRESSED_FOR);
         self.with(claim.stage, |stage| {
-            let yielded: usize = stage.yielding(claim, tenants, now).iter().map(|place| tenants[*place].bytes).sum();
-            let staying_bytes = tenants.iter().map(|tenant| tenant.bytes).sum::<usize>() - yielded;
-            let bytes = self.limit_bytes.saturating_sub(staying_bytes).min(self.circuit_bytes_max);
+            let bytes = self.beside(all_but(tenants, &stage.yielding(claim, tenants, now)));
             // One that is built ahead without room to sort its terms would stay so when it is wanted.
             let term_bytes = if claim.is_wanted { LENT_BYTES } else { SORTED_BYTES };
-            let guessed_bytes = (claim.terms as usize).saturating_mul(term_bytes).min(self.circuit_bytes_max);
+            let guessed_bytes = (claim.terms as usize).saturating_mul(term_bytes).min(self.circuit_bytes_max());
             let needed_bytes = guessed_bytes.max((stage.bytes_a_row * claim.work as f64) as usize);
             let is_paid = pressed_at.is_none_or(|at| stage.scanned_since(at) / BUILD_PRICE >= claim.work);
             (bytes > 0 && bytes >= needed_bytes && is_paid && (claim.is_wanted || !stage.was_displaced))
@@ -187,12 +203,14 @@ impl Room {
     /// The places of the tenants that have to go for a circuit of this size. None if it is not to be kept.
     pub(super) fn admit(&self, claim: &Claim, bytes: usize, tenants: &[Tenant], now: Instant) -> Option<Vec<usize>> {
         let mut leaving = self.with(claim.stage, |stage| stage.yielding(claim, tenants, now));
-        let all_bytes = bytes + tenants.iter().map(|tenant| tenant.bytes).sum::<usize>();
-        let yielded: usize = leaving.iter().map(|place| tenants[*place].bytes).sum();
-        let mut spare_bytes = (self.limit_bytes + yielded).checked_sub(all_bytes)?;
-        leaving.reverse();
-        leaving.retain(|place| spare_bytes.checked_sub(tenants[*place].bytes).map(|left| spare_bytes = left).is_none());
-        (bytes <= self.circuit_bytes_max).then_some(())?;
+        let fits = |leaving: &[usize]| bytes <= self.beside(all_but(tenants, leaving));
+        fits(&leaving).then_some(())?;
+        for at in (0..leaving.len()).rev() {
+            let spared = leaving.remove(at);
+            if !fits(&leaving) {
+                leaving.insert(at, spared);
+            }
+        }
         leaving.iter().for_each(|place| self.with(tenants[*place].stage, |stage| stage.was_displaced = true));
         Some(leaving)
     }
@@ -222,7 +240,7 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    /// A node with room for 700 MiB, on a clock of its own.
+    /// A node with a quota of 800 MiB, of which large circuits may take 675, on a clock of its own.
     struct Model {
         room: Room,
         tenants: Vec<Tenant>,
@@ -261,7 +279,7 @@ mod tests {
                     self.tenants.push(Tenant { stage: claim.stage, work: claim.work, bytes: mib * MIB, used });
                 }
             }
-            assert!(self.tenants.iter().map(|it| it.bytes).sum::<usize>() <= 700 * MIB);
+            assert!(self.tenants.iter().map(|it| it.bytes).sum::<usize>() <= 775 * MIB);
             false
         }
 
@@ -280,7 +298,7 @@ mod tests {
                 (1..25).filter(|_| step % 30 == 0).for_each(|stage| _ = node.ask(stage, mib(stage), false));
                 let stage = 1 + crate::cache::digest_of(&(seed, step))[0] % 20;
                 node.ask(stage, mib(stage), true);
-                assert!(node.ask(0, 5, true) || step < 200, "seed {seed}: the programs lack theirs at {step}");
+                assert!(node.ask(0, 5, true) || step == 0, "seed {seed}: the programs lack theirs at {step}");
                 settled = if step < 200 { (node.builds, node.evictions) } else { settled };
                 node.wait_ms(500);
             }
@@ -315,6 +333,13 @@ mod tests {
         assert_eq!((node.builds, node.evictions), (3, 1));
         node.ask(4, 300, false);
         assert_eq!((node.builds, node.evictions), (4, 2));
+    }
+
+    #[test]
+    fn a_small_circuit_is_kept_beside_large_ones_that_fill_their_room() {
+        let mut node = Model::new();
+        [(1, 375), (2, 300), (3, 20), (4, 12)].into_iter().for_each(|(stage, mib)| _ = node.ask(stage, mib, true));
+        assert_eq!(Vec::from_iter(node.tenants.iter().map(|it| it.stage[0])), [1, 2, 4]);
     }
 
     #[test]

@@ -20,8 +20,10 @@ use crate::input::Input;
 use crate::pools::Permit;
 use crate::step::Step;
 
-/// While it is built, a circuit may take so many times what it is to keep.
+/// While it is built, a circuit may take so many times what it is to keep. With little room it has more, and its size is then known.
 const BUILDING_TIMES: usize = 3;
+const BUILDING_BYTES_A_TERM: usize = 32;
+const BUILDING_BYTES_MIN: usize = 64 << 20;
 
 /// An open stage for some shards, on the node that runs it.
 pub(super) struct Run<'a> {
@@ -154,12 +156,13 @@ impl Run<'_> {
         let _turns = (room.turn(claim).await?, circuits.turn(*key).await);
         let Some((claim, room_bytes)) = with_room() else { return Ok(self.standing()) };
 
-        let memory_bytes = (room_bytes * BUILDING_TIMES).min(circuits.quota_bytes());
+        let least_bytes = (claim.terms as usize).saturating_mul(BUILDING_BYTES_A_TERM).max(BUILDING_BYTES_MIN);
+        let memory_bytes = (room_bytes * BUILDING_TIMES).max(least_bytes).min(circuits.quota_bytes());
         let (limits, began) = (Limits { memory_bytes, thresholds: step.dataflow.thresholds }, Instant::now());
         let leaves = step.leaves(shards, cached).await?;
         let (bytes, ready) = match Ready::build(step, shards, baseline.clone(), leaves, (limits, room_bytes)).await {
             Ok(ready) => (ready.size_bytes(), Some(ready)),
-            Err(error) if error.cause() == Cause::TooLarge => (2 * room_bytes, None),
+            Err(error) if error.cause() == Cause::TooLarge => (2 * room_bytes.max(memory_bytes / BUILDING_TIMES), None),
             Err(error) if Fallback::Uncached.answers(&error) => return Ok(self.keep(None, Use::now(true), "failed")),
             Err(error) if matches!(error.cause(), Cause::Bug | Cause::Crash | Cause::OpenParameter) => {
                 // Perhaps nobody waits for this error, and then only this tells of it.
@@ -186,7 +189,9 @@ impl Run<'_> {
         }
         forebears(circuits, stage, shards).iter().for_each(|(key, _)| circuits.remove::<Kept>(key));
         let used = circuits.peek::<Kept>(key).map(|(_, used)| used).filter(|used| used.is_wanted);
-        Ok(self.keep(Some(ready), used.unwrap_or(Use::now(is_wanted)), "built"))
+        let standing = self.keep(Some(ready), used.unwrap_or(Use::now(is_wanted)), "built");
+        step.dataflow.node.close_idle_terms();
+        Ok(standing)
     }
 
     fn capture(&self) -> Option<&str> {

@@ -315,7 +315,7 @@ fn a_small_table_beside_a_scenario_is_read_by_the_term_executor_in_its_latest_ve
     Ok(())
 }
 
-/// A node whose circuits may take 64 MiB.
+/// A node whose circuits may take 80 MiB.
 fn with_little_memory() -> Result<(Star, Http)> {
     let (mut star, http) = with_metrics()?;
     star.service.set_flag(0, "--memory-mib", "256");
@@ -370,7 +370,7 @@ fn a_circuit_that_is_wanted_displaces_those_that_nobody_has_asked() -> Result<()
     star.capture(&query, "UPDATE a SET k; UPDATE n SET w")?;
     assert_eq!(metric(&http, "whatif_circuit_evictions_total"), 0.0);
     comes_to_be_wired(&mut star, &query, statements);
-    assert!(metric(&http, "whatif_circuit_evictions_total") > 0.0 && metric(&http, "whatif_circuit_bytes") < 64e6);
+    assert!(metric(&http, "whatif_circuit_evictions_total") > 0.0 && metric(&http, "whatif_circuit_bytes") < 80e6);
     let [displaced, rerun] =
         ["TABLE idle0", &query].map(|select| star.client.execute(&format!("WHAT IF ({statements}) {select}")));
     assert!(displaced?.equals(&rerun?, false));
@@ -423,5 +423,23 @@ fn a_circuit_that_nobody_asks_waits_through_refreshes_but_not_through_a_purge() 
     star.client.execute("PURGE TABLE f")?;
     star.client.execute("REFRESH CAPTURE c")?;
     eventually("it goes", || metric(&http, "whatif_circuit_bytes") == 0.0);
+    Ok(())
+}
+
+#[test]
+fn a_level_that_has_too_many_terms_is_not_tried_again_after_each_refresh() -> Result<()> {
+    let (mut star, http) = with_metrics()?;
+    let (query, statement) = ("SELECT h, sum(x) FROM f GROUP BY 1", "DELETE FROM f WHERE a + b + x < 99");
+    star.client.execute("SET level_cache = wait")?;
+    star.capture(query, "DELETE FROM f; UPDATE f SET h, x")?;
+    let tries = || metric(&http, "whatif_cache_fills_total{kind=\"declined\"}");
+    assert!(star.ask(query, statement)?.contains("not worth making"));
+    let first = tries();
+    for id in 1..4 {
+        star.client.execute(&format!("DELETE FROM f WHERE id = {id}"))?;
+        star.client.execute("REFRESH CAPTURE c")?;
+        assert!(star.ask(query, statement)?.contains("not worth making"));
+    }
+    assert!(first > 0.0 && tries() == first, "{first}, and then {}", tries());
     Ok(())
 }
