@@ -28,8 +28,8 @@ use crate::input::{Input, batch_of};
 use crate::pools::Permit;
 use crate::step::{Started, Step};
 
-/// A node's shards get a further circuit, and so a further core, for each so many terms. To run them takes about a pass's fixed cost.
-const RUN_TERMS_MIN: u64 = 400_000;
+/// A node's shards get a further circuit, and so a further core, for each so many rows of work. To run them takes about a pass's fixed cost.
+const RUN_WORK_MIN: u64 = 400_000;
 /// However far the thresholds shrink, a scenario has this much memory in a circuit.
 const ANSWER_BYTES_MIN: usize = 256 << 10;
 
@@ -274,16 +274,15 @@ impl Step {
                 runs.push(built.shards.clone());
             }
         }
-        let shards_a_run = if builds { self.shards_a_circuit(left.len()) } else { self.shards_a_run(left.len()) };
+        let shards_a_run =
+            if builds { self.shards_a_circuit(&stage, left.len()) } else { self.shards_a_run(left.len()) };
         runs.extend(left.chunks(shards_a_run).map(<[Shard]>::to_vec));
         Some(runs)
     }
 
-    pub(super) fn shards_a_circuit(&self, shards: usize) -> usize {
-        let sharded = self.inputs.values().filter_map(Input::relation).filter(|it| !it.is_replicated());
-        let terms = sharded.map(|it| it.statistics.rows).sum::<u64>() * shards as u64
-            / u64::from(self.dataflow.cluster.shard_count());
-        let runs = (terms / self.dataflow.thresholds.shrink(RUN_TERMS_MIN)) as usize;
+    pub(super) fn shards_a_circuit(&self, stage: &StageKey, shards: usize) -> usize {
+        let work = (stage.work / u64::from(self.dataflow.cluster.shard_count())).saturating_mul(shards as u64);
+        let runs = (work / self.dataflow.thresholds.shrink(RUN_WORK_MIN)) as usize;
         shards.div_ceil(runs.clamp(1, self.dataflow.node.cores)).max(1)
     }
 

@@ -14,7 +14,7 @@ use term_executor::Limits;
 use super::holder::Aim;
 use super::kept::{Kept, StageKey, Standing, forebears, kin, standing, tenants};
 use super::ready::Ready;
-use super::room::{Claim, idle_max};
+use super::room::{Claim, Tenant, idle_max};
 use crate::cache::{Cache, Key, Use};
 use crate::input::Input;
 use crate::pools::Permit;
@@ -54,11 +54,24 @@ impl Run<'_> {
         standing(self.circuits(), &self.key)
     }
 
-    /// All the shards that this node is asked for first, if the run's are among them.
+    /// Those that this node is asked for first. They ascend.
+    fn first_shards(&self) -> Vec<Shard> {
+        let dataflow = &self.step.dataflow;
+        if dataflow.cluster.node_count() == 1 { dataflow.shards() } else { dataflow.cluster.shards_asked_first() }
+    }
+
+    /// The same, if the run's are among them.
     fn own_shards(&self) -> Option<Vec<Shard>> {
-        let cluster = &self.step.dataflow.cluster;
-        let own = cluster.shards_asked_first();
-        (cluster.node_count() == 1 || self.shards.iter().all(|shard| own.binary_search(shard).is_ok())).then_some(own)
+        Some(self.first_shards()).filter(|own| are_among(self.shards, own))
+    }
+
+    fn tenants(&self) -> (Vec<(Key, Arc<Kept>)>, Vec<Tenant>) {
+        let ((all, mut tenants), own) = (tenants(self.circuits(), &self.stage, self.shards), self.first_shards());
+        for ((_, kept), tenant) in all.iter().zip(&mut tenants) {
+            // None will ask it once one of its shards has gone to another node.
+            tenant.used.is_wanted &= are_among(&kept.shards, &own);
+        }
+        (all, tenants)
     }
 
     /// For a circuit of so many shards.
@@ -76,8 +89,7 @@ impl Run<'_> {
     }
 
     fn offer(&self, claim: &Claim) -> Option<usize> {
-        let (_, tenants) = tenants(self.circuits(), &self.stage, self.shards);
-        self.step.dataflow.node.room.offer(claim, &tenants, Instant::now())
+        self.step.dataflow.node.room.offer(claim, &self.tenants().1, Instant::now())
     }
 
     /// For a scenario that has to do without the circuit.
@@ -85,7 +97,7 @@ impl Run<'_> {
         let Some(own) = self.own_shards() else { return Lack::Own };
         let Claim { stage, work, .. } = self.claim(self.shards.len(), true);
         // A scan may take fewer shards at a time than a circuit would.
-        let shards = if self.shards.is_empty() { 0 } else { self.step.shards_a_circuit(own.len()) };
+        let shards = if self.shards.is_empty() { 0 } else { self.step.shards_a_circuit(&self.stage, own.len()) };
         if self.step.dataflow.node.room.note_scan(stage, work, Instant::now()) {
             Lack::Time
         } else {
@@ -177,7 +189,7 @@ impl Run<'_> {
         tracing::debug!(capture, terms, work, bytes, room_bytes, is_wanted, lends, took = ?began.elapsed(), "built a circuit");
 
         room.note_need(&claim, bytes);
-        let (all, tenants) = tenants(circuits, stage, shards);
+        let (all, tenants) = self.tenants();
         let admitted = ready.and_then(|ready| Some((ready, room.admit(&claim, bytes, &tenants, Instant::now())?)));
         let Some((ready, leaving)) = admitted else {
             count("too_large");
@@ -220,6 +232,10 @@ impl Run<'_> {
         count(label);
         kept.standing()
     }
+}
+
+fn are_among(shards: &[Shard], ascending: &[Shard]) -> bool {
+    shards.iter().all(|shard| ascending.binary_search(shard).is_ok())
 }
 
 fn count(outcome: &'static str) {
