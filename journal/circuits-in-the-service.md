@@ -49,6 +49,8 @@ A scenario that sets it gets a second wiring without the presumption, and circui
 
 ## Memory
 
+This is how it began. [The present rule](room-for-circuits.md) replaced it after the second run on 200 machines.
+
 Circuits have a cache of their own, a quarter of the node. In the levels' cache they would have pushed out the levels that they are built from, and a larger share there would have let larger levels be made.
 A circuit that does not fit is remembered with the room that it had, also over refreshes, and tried again only with twice as much.
 

@@ -18,7 +18,7 @@ Three things keep that price down.
 - The run without a scenario is kept. A node that the scenario does not reach takes its change from there.
 - Terms that a merge has only moved are paired off by value, and are no change.
 - The circuit is built again, while it still serves, once its scenarios have paid for a build. That is the rule for renting skis, so the whole is within about twice the best choice.
-  Work is counted in rows and not timed, since a build at the lowest priority has no useful time. At a refresh it is also rebuilt if 32 scenarios would pay for that, or if it is hundreds of builds old, as with a daily refresh. One that no scenario has asked never is.
+  Work is counted in rows and not timed, since a build at the lowest priority has no useful time. At a refresh it is also rebuilt if 32 scenarios would pay for that, or if it is a thousand builds old, as with a daily refresh. One that no scenario has asked never is.
 
 A masked term is found in its leaf by its values, through a filter of lists. So a leaf may be copied and sorted without keeping where its rows came from.
 
@@ -41,7 +41,7 @@ The second column also shows that to follow in the background is not enough on o
 ## Purges
 
 A followed circuit still holds the rows that were deleted. So it follows only a version with which it shares a segment, and a purge makes all segments anew.
-A former version's circuit stays for 5 s only if its name now stands for an incremental refresh.
+A former version's circuit at first stayed for 5 s, and only if its name stood for an incremental refresh. [Now](room-for-circuits.md) it stays while the capture lists its largest segment.
 
 ## What it cannot do
 

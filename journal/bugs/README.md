@@ -1,6 +1,7 @@
 # Every known bug
 
 Each has a page: how it showed, its cause, its fix and its test. 1191 are mended, and 49 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1182 are mended, and 48 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -41,7 +42,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1191 are mended
 | [The upgrade from 0.4 refuses some sound views over `what_if()`](upgrade_refuses_a_call_whose_statements_keep_their_meaning.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
-| [Circuits that do not all fit are built again and again, and refreshes wait](circuits_that_do_not_fit_starve_refreshes.md) | slow |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [A join on a unique key and a sum takes four to ten times as long as it did](join_on_a_unique_key_and_a_sum_is_five_times_slower.md) | slow |
@@ -1272,6 +1272,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1191 are mended
 | Bug | What the fix costs |
 |---|---|
 | [A scenario that waits for its level waits over 4 s for a silent node](awaited_level_waits_for_a_silent_node.md) |  |
+| [Circuits that do not all fit are built again and again, and refreshes wait](circuits_that_do_not_fit_starve_refreshes.md) |  |
 | [The first WHY NOT about one account cost seven reruns](first_why_not_costs_ten_reruns.md) | Up to four scans of two columns, in a first question that would otherwise have run the whole query. |
 | [A query with very many subqueries that can fail ran for a long time on a few rows](gated_plan_of_many_subqueries_is_slow.md) |  |
 | [A query with nested subqueries that could fail never ended](gates_of_nested_subqueries_multiply.md) | Such a subquery may fail though no row asks for it. |
