@@ -75,6 +75,11 @@ impl CheckText {
         bound.map_err(|error| Error { position: self.position.zip(error.position).map(|(a, b)| a + b - 1), ..error })
     }
 
+    /// Its quoted literals, which take their types from the table's columns.
+    pub fn quoted(&self, mut binder: Binder, table: &Table) -> Result<Vec<Expr>> {
+        binder.quoted_in_check(&crate::parse::expression(&self.text)?, table)
+    }
+
     /// The same condition with each column under the name that is given for it, and without the table's name.
     pub fn with_columns_named(&self, name_of: impl Fn(&str) -> String) -> Result<String> {
         let mut replacements = vec![];

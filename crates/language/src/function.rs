@@ -44,7 +44,7 @@ pub struct Signature {
     pub parameters: Vec<FunctionParameter>,
     pub returns: Returns,
     pub is_strict: bool,
-    /// `IMMUTABLE`, `STABLE` or `VOLATILE`. It is only shown, since a body has nothing volatile to call.
+    /// `IMMUTABLE`, `STABLE` or `VOLATILE`. A body has nothing volatile to call, so it tells only whether that would see its statement's own changes.
     pub volatility: String,
     /// As written.
     pub body: String,
@@ -78,6 +78,10 @@ impl Signature {
         (self.parameters.len() - self.defaults()..=self.parameters.len()).contains(&count)
     }
 
+    pub(crate) fn is_volatile(&self) -> bool {
+        self.volatility == "VOLATILE"
+    }
+
     /// How many of its last parameters have one.
     pub fn defaults(&self) -> usize {
         self.parameters.iter().filter(|parameter| parameter.default.is_some()).count()
@@ -95,7 +99,8 @@ impl Signature {
     /// All that the binder needs, as a string.
     fn heading(&self, name: &str) -> String {
         let (name, strict) = (name.rsplit('.').next().unwrap_or_default(), if self.is_strict { " STRICT" } else { "" });
-        string_literal(&format!("{}({}) RETURNS {}{strict}", quote(name), self.listed(true), self.returns))
+        let stable = if self.is_volatile() { "" } else { " STABLE" };
+        string_literal(&format!("{}({}) RETURNS {}{strict}{stable}", quote(name), self.listed(true), self.returns))
     }
 
     /// The argument that carries the definition.

@@ -70,6 +70,13 @@ impl Binder<'_> {
         self.within(row, Clause::Plain("check constraints"), |binder| binder.predicate(written, "CHECK"))
     }
 
+    /// The quoted literals of such a condition, each in the type that it takes there.
+    pub(crate) fn quoted_in_check(&mut self, written: &ast::Expr, table: &Table) -> Result<Vec<Expr>> {
+        self.typing.quoted = Some(BTreeMap::new());
+        self.check_of_row(written, table, true)?;
+        Ok(self.typing.quoted.take().into_iter().flat_map(BTreeMap::into_values).collect())
+    }
+
     /// What the statements mean to one capture, if none of them reads other tables.
     pub fn scenario(&mut self, what_if: &WhatIf, declaration: &Declaration) -> Result<Scenario> {
         let mut scenario = Scenario::default();
@@ -94,8 +101,12 @@ impl Binder<'_> {
             }
             false => binder.plain_change(step, table).map(BoundChange::Plain),
         };
-        self.at_point_of(step, |binder| binder.with_stable_values_held_if_needed(bind))
-            .map_err(|error| step.blame(error))
+        let is_one_row =
+            matches!(&step.verb, Verb::Insert(Insert { rows: Inserted::Values(rows), .. }) if rows.len() == 1);
+        self.while_changing((!is_one_row).then_some(&step.target), |binder| {
+            binder.at_point_of(step, |binder| binder.with_stable_values_held_if_needed(bind))
+        })
+        .map_err(|error| step.blame(error))
     }
 
     /// The place and the value of the parameter that a `SET` without subqueries gives, if the capture has it.

@@ -222,6 +222,7 @@ impl Binder<'_> {
 
     /// The rows of a table, a capture or a system view.
     pub(super) fn scan(&mut self, name: &Name) -> Result<(Plan, Columns)> {
+        self.volatility.check_read_of(name)?;
         let (scanned, columns) = self.columns_of(name)?;
         if let Some(shown) = self.relations.shown(&name.text) {
             return self.scan_as_shown(&name.text, &scanned, shown);

@@ -18,6 +18,26 @@ use crate::{Name, Returns, Signature, parse};
 
 const BODY: Clause = Clause::Row("this body of a function");
 
+/// In PostgreSQL, a `VOLATILE` function sees the rows that its statement has changed so far. Here all see the table as it was.
+#[derive(Default)]
+pub(super) struct Volatility {
+    /// The table of the change that is being bound.
+    changed: Option<String>,
+    /// The outermost such function around what is being bound.
+    function: Option<String>,
+}
+
+impl Volatility {
+    pub fn check_read_of(&self, table: &Name) -> Result<()> {
+        let Some(function) = self.function.as_ref().filter(|_| self.changed.as_ref() == Some(&table.text)) else {
+            return Ok(());
+        };
+        let what = format!("a VOLATILE function that reads the table which its statement changes, as {function} does,");
+        Err(Error::unsupported(what)
+            .with_hint("Declare it STABLE, and it sees the table as it was before the statement."))
+    }
+}
+
 struct Definition<'q> {
     name: String,
     signature: Signature,
@@ -242,6 +262,33 @@ impl Binder<'_> {
         bound
     }
 
+    /// The same for a body, with these values of its parameters.
+    fn in_body<T>(
+        &mut self,
+        (definition, values): (&Definition, &[Expr]),
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let around = self.volatility.function.clone();
+        self.volatility.function =
+            around.clone().or_else(|| definition.signature.is_volatile().then(|| definition.name.clone()));
+        let bound = self.apart(definition.scope(values), clause, bind);
+        self.volatility.function = around;
+        bound
+    }
+
+    /// Binds a part of a statement that may have changed some rows of this table by the time that PostgreSQL computes it.
+    pub(super) fn while_changing<T>(
+        &mut self,
+        table: Option<&Name>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let around = std::mem::replace(&mut self.volatility.changed, table.map(|name| name.text.clone()));
+        let bound = bind(self);
+        self.volatility.changed = around;
+        bound
+    }
+
     fn value_of(&mut self, definition: &Definition, mut values: Vec<Expr>) -> Result<Expr> {
         let (body, Returns::Value(ty)) = (definition.body()?, &definition.signature.returns) else {
             unreachable!("it returns a value")
@@ -259,7 +306,7 @@ impl Binder<'_> {
             place @ (Clause::Question | Clause::Scenario | Clause::Plain(_)) => place,
             _ => BODY,
         };
-        let result = self.apart(definition.scope(&values), clause, |binder| binder.operand(body))?;
+        let result = self.in_body((definition, &values), clause, |binder| binder.operand(body))?;
         let mut value = self.assigned(result, *ty)?.ok_or_else(|| definition.mismatch())?;
         let failing = Vec::from_iter(values.iter().filter(|value| value.can_fail()));
         let condition = match (definition.signature.is_strict && !values.is_empty(), failing.is_empty()) {
@@ -297,7 +344,7 @@ impl Binder<'_> {
         let is_strict = definition.signature.is_strict;
         let is_guarded = is_strict || values.iter().any(|value| self.subqueries.has_subquery(value));
         let first = is_guarded.then(|| self.computed_first(&mut values)).transpose()?;
-        let rows = self.apart(definition.scope(&values), BODY, |binder| binder.rows(query, Consumer::Query))?;
+        let rows = self.in_body((definition, &values), BODY, |binder| binder.rows(query, Consumer::Query))?;
         if rows.outputs.len() != types.len() {
             return Err(definition.mismatch());
         }

@@ -15,19 +15,21 @@ impl Binder<'_> {
     /// What a `MERGE` does to this table.
     pub fn merge(&mut self, step: &Step, table: &Table) -> Result<BoundMerge> {
         let Verb::Merge(merge) = &step.verb else { unreachable!("it is a MERGE") };
-        let mut bound = self.in_any_way(|binder| binder.matched(step, merge, table))?;
+        let mut bound = self.in_any_way(step, |binder| binder.matched(step, merge, table))?;
         for (place, when) in merge.unmatched.iter().enumerate() {
             let insert = if let Some(Verb::Insert(insert)) = &when.action { Some(insert) } else { None };
             // A last condition that leads to nothing can still fail.
             if insert.is_some() || (place + 1 == merge.unmatched.len() && when.condition.is_some()) {
-                bound.inserted.push(self.in_any_way(|binder| binder.unmatched(merge, place, insert, table))?);
+                bound.inserted.push(self.in_any_way(step, |binder| binder.unmatched(merge, place, insert, table))?);
             }
         }
         Ok(bound)
     }
 
-    pub(super) fn in_any_way<T>(&mut self, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
-        self.with_stable_values_held_if_needed(|binder| binder.with_recipes_if_they_fit(&bind))
+    pub(super) fn in_any_way<T>(&mut self, step: &Step, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+        self.while_changing(Some(&step.target), |binder| {
+            binder.with_stable_values_held_if_needed(|binder| binder.with_recipes_if_they_fit(&bind))
+        })
     }
 
     fn matched(&mut self, step: &Step, merge: &Merge, table: &Table) -> Result<BoundMerge> {

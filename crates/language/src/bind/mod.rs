@@ -177,6 +177,7 @@ pub struct Binder<'a> {
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
     is_rehearsal: bool,
     lost: shown::Lost,
+    volatility: inline::Volatility,
     /// Those of the outer joins so far.
     paddings: Vec<nested::Padding>,
 }
@@ -214,6 +215,7 @@ impl<'a> Binder<'a> {
             written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),
             is_rehearsal: false,
+            volatility: inline::Volatility::default(),
             lost: shown::Lost::default(),
             paddings: Vec::new(),
         }

@@ -26,7 +26,7 @@ impl Binder<'_> {
     pub fn update_on_conflict(&mut self, step: &Step, table: &Table, key: &UniqueKey) -> Result<Option<BoundMerge>> {
         let update = step.tail.on_conflict.as_ref().and_then(|clause| clause.update.as_ref());
         let Some(Verb::Update { set, condition, .. }) = update else { return Ok(None) };
-        self.in_any_way(|binder| {
+        self.in_any_way(step, |binder| {
             binder.start_plan();
             let mut row = binder.row_of(table);
             let (stored, mut scope) = binder.changed_rows(step, table, &row, &[], None)?;
@@ -57,7 +57,7 @@ impl Binder<'_> {
         if !step.returns_rows() {
             return Ok(None);
         }
-        self.in_any_way(|binder| {
+        self.in_any_way(step, |binder| {
             binder.start_plan();
             let (mut rows, scope, set) = binder.written_rows(step, table)?;
             let targets =

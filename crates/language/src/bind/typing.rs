@@ -66,6 +66,8 @@ pub(super) struct Typing<'a> {
     /// What `now()` gives, in microseconds since 1970.
     pub now: Option<i64>,
     pub dates: Dates,
+    /// If that is wanted: each quoted literal as it has been read, by its position.
+    pub quoted: Option<std::collections::BTreeMap<u32, Expr>>,
     /// The stored literals that have been read as dates or timestamps: each position, with a text that every session reads so.
     pub stored_moments: Vec<(u32, String)>,
 }
@@ -84,6 +86,7 @@ impl<'a> Typing<'a> {
             parameters: None,
             now: None,
             dates: Dates::default(),
+            quoted: None,
             stored_moments: Vec::new(),
         }
     }
@@ -301,6 +304,9 @@ impl<'a> Typing<'a> {
         }
         let Untyped { text: Some(text), position, dates, .. } = untyped else { return Ok(Expr::null(ty)) };
         let value = dates.unwrap_or(self.dates).quoted(&text, read_as).map_err(|error| error.at(position))?;
+        if let Some(quoted) = &mut self.quoted {
+            quoted.insert(position, value.clone());
+        }
         if dates.is_some() && ty.innermost().is_moment() {
             self.stored_moments.extend(value.literal().and_then(|it| it.to_text(ty)).map(|text| (position, text)));
         }

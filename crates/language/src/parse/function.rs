@@ -179,8 +179,11 @@ impl Reader<'_> {
 /// The name and the signature in a definition.
 pub(crate) fn heading(text: &str) -> Result<(String, Signature)> {
     with_reader(text, |reader| {
-        let (name, signature) = (reader.name()?.text, reader.signature()?);
-        Ok((name, Signature { is_strict: reader.word("strict"), ..signature }))
+        let (name, mut signature) = (reader.name()?.text, reader.signature()?);
+        while !reader.at_end() {
+            reader.function_option(&mut signature)?;
+        }
+        Ok((name, signature))
     })
 }
 
