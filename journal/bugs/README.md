@@ -1,6 +1,9 @@
 # Every known bug
 
 Each has a page: how it showed, its cause, its fix and its test. 1194 are mended, and 48 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1192 are mended, and 48 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1191 are mended, and 49 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1192 are mended, and 49 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -386,6 +389,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1194 are mended
 | [A named scenario changed a dropped table that had lost its name before the scenario was made](named_scenario_passes_to_a_dropped_namesake.md) |  |
 | [A named scenario changed a table that had lost its name before the scenario was made](named_scenario_passes_to_a_former_namesake.md) | An optional field in every entry. A scenario that an earlier version made lacks it. A table stays ruled out if it gets the name back and loses it once more. A statement that is written in the question itself means every table that has had the name. |
 | [A named scenario that broke a foreign key got a figure](named_scenario_skips_its_foreign_key.md) | A named scenario that changes the parent of what is asked needs `SELECT` on that parent, as a typed one does. |
+| [A named scenario, a stored question and relaxed SQL go over to another function](named_scenario_takes_a_later_overload.md) | A scenario fails once an overload is dropped that its call could have meant, though it did not, until `REFRESH SCENARIO`. A view keeps its questions' functions from being dropped. Relaxed SQL with definitions does not run on PostgreSQL. |
 | [Two named scenarios with the same question get one answer, for two captures](named_scenarios_share_a_question_across_captures.md) |  |
 | [A correlated subquery over groups, DISTINCT or a window failed on a row that matches no outer one](nested_source_fails_on_other_keys.md) | The second try reads the outer rows once more. Eleven of those 700 now answer where PostgreSQL fails, as we did: it computes the subquery for rows that the answer does not need, mostly to hash an `EXISTS`. |
 | [`COPY` with `NEW_FILES` loads a file twice if its folder also has a link to it](new_files_loads_a_linked_file_twice.md) |  |
@@ -569,6 +573,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1194 are mended
 | [A time or an interval that was made a text on `pg_catalog` was misspelt](time_as_text_on_pg_catalog_is_misspelt.md) |  |
 | [`AT TIME ZONE` on `pg_catalog` gave the time in UTC](time_zone_on_pg_catalog_is_passed_over.md) | That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the type stayed `timestamptz` until [a later fix](pg_catalog_keeps_some_of_datafusions_ways.md). |
 | [A `timestamp` on `pg_catalog` was shown as a `timestamptz`](timestamp_on_pg_catalog_gets_a_zone.md) | One more relation is derived when the listing changes. |
+| [`json_to_recordset` raises no error for a field that the query does not read](to_recordset_skips_values_that_fail.md) | The fields are converted once more, unless the answer converts them all and the call reads no other table. As all side checks do, it errs towards raising nothing where a `LIMIT` may stop the table that the call reads. |
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
 | [`trace()` beside an accepted capture mixed two editions of a time zone](trace_beside_an_accepted_capture_mixes_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [`trace()` found no rows for a key that the join casts to `real`](trace_carries_a_key_past_a_cast_that_rounds.md) |  |
@@ -634,6 +639,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1194 are mended
 | [`WHY NOT` counted held rows once for each subtotal](why_not_counts_held_rows_once_for_each_subtotal.md) | That count. |
 | [`WHY NOT` relaxed the `WITH` query of a pinned condition](why_not_relaxes_a_pinned_conditions_with_query.md) | Such a query is not relaxed for its other readers either, since relaxed SQL has it once. |
 | [`WHY NOT` relaxed inside a pinned condition](why_not_relaxes_inside_a_pinned_condition.md) | A capture of format 2 with such switches answers `WHY NOT` by reruns until it is refreshed. |
+| [The `detail` of `WHY NOT` shows the internal form of a call](why_not_shows_a_functions_definition.md) |  |
 | [`WHY NOT` suggested a constant that did not help](why_not_suggests_a_constant_that_does_not_help.md) | Fewer suggestions, also under some correlated subqueries. |
 | [A change whose `WHERE` widens an integer could succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) |  |
 | [A `varchar(2)` default of `'ab   '` stays `'ab'` after the column becomes `text`](widened_varchar_default_loses_its_spaces.md) | Defaults that were cut before stay so. |
@@ -1088,6 +1094,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1194 are mended
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | None. Overlapping bands with different factors are still refused, since the choice among them goes by the hidden value. |
 | [Under `ALLOW (ALL)`, a grantee may not set a whole amount that a `*` hands to a window without an order](grantee_cannot_scale_an_amount_that_only_a_star_hands_to_a_window.md) | A capture that is granted without its tables needs a line for each change. |
 | [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`](grantor_cannot_say_all.md) |  |
+| [`GROUP BY` a primary key gets `42803` for the table's other columns](group_by_a_primary_key_is_called_an_error.md) | The query is still refused. |
 | [Under `ALLOW (ALL)`, a grantee may not scale a `numeric` that both ranks and groups rows](grouping_by_a_numeric_price_takes_it_from_a_grantee.md) |  |
 | [`grouping` missed a key that reads the clock](grouping_misses_a_key_that_reads_the_clock.md) |  |
 | [A half-written checkpoint stops a Delta table](half_written_checkpoint_stops_a_delta_table.md) |  |
@@ -1233,6 +1240,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1194 are mended
 | [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | As in PostgreSQL, `IST` is Israel's time and `CST` is Chicago's. |
 | [`trace()` fails if its condition reads a value that a filter guards](trace_fails_on_a_value_that_a_filter_guards.md) |  |
 | [Two broken checkpoints stop a Delta table](two_broken_checkpoints_stop_a_delta_table.md) | A log that cannot be read for another reason is tried up to nine times. |
+| [`tstzrange '[…)'` is a syntax error](typed_literal_of_a_range_is_a_syntax_error.md) | None. With a schema before the type, it still has to be written as a cast. |
 | [A capture that an older version made without a fence was refused once its tables were gone](unfenced_capture_is_refused.md) | While its tables are there, its scenarios are rerun until it is refreshed. From its terms, a scenario may fail on a row that the join drops, as it did before. |
 | [A capture of version 0.2 with an IN behind a guard was refused once its tables were gone](unguarded_capture_of_0_2_is_refused.md) | From its terms, a scenario may fail on a row that the guard turns away, as it did in 0.2. |
 | [A constant failed in a filtered aggregate that PostgreSQL drops](unneeded_aggregate_fails_on_a_constant.md) | Each aggregate's argument is folded once more while it is bound. |

@@ -85,7 +85,9 @@ async fn bind(
             return Err(unknown(Kind::Table, table));
         }
     }
-    Ok(Body::Scenario(NamedScenario { calls: Some(Calls::of(&statement, describe).await?), text, names, dates }))
+    let functions = transaction.bind_functions(&statement).await?.into_iter().map(|function| function.name).collect();
+    let calls = Some(Calls::of(&statement, describe).await?);
+    Ok(Body::Scenario(NamedScenario { text, names, functions, calls, dates }))
 }
 
 /// The lines of `ALLOW` that these named scenarios need on the tables that a capture `reads`. The client is told them.

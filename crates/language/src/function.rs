@@ -12,6 +12,7 @@
 //! knows the arguments' types, so a call is given all definitions of its name that could take so many.
 
 use std::fmt;
+use std::ops::Range;
 
 use exact::{Function, Result, Type};
 use itertools::Itertools;
@@ -164,6 +165,23 @@ impl FunctionCall {
         crate::parse::function_calls(statement)
     }
 
+    /// The same, and then those of its questions in parentheses.
+    pub fn all_within(statement: &str) -> Result<Vec<FunctionCall>> {
+        Ok([FunctionCall::all_in(statement)?, FunctionCall::in_questions(statement)?].concat())
+    }
+
+    pub(crate) fn in_questions(text: &str) -> Result<Vec<FunctionCall>> {
+        let mut all = vec![];
+        for (skipped, question) in crate::parse::questions(text)? {
+            all.extend(FunctionCall::all_within(&question)?.into_iter().map(|call| FunctionCall {
+                name: call.name.in_question_after(skipped),
+                inside: call.inside + skipped,
+                ..call
+            }));
+        }
+        Ok(all)
+    }
+
     /// Where these definitions go, and what is written there.
     pub fn given(&self, definitions: &[String]) -> (u32, String) {
         (self.inside, definitions.join(", ") + if self.arguments > 0 { ", " } else { "" })
@@ -172,10 +190,26 @@ impl FunctionCall {
 
 /// A text as it was before its calls were given definitions.
 pub fn without_definitions(text: String) -> String {
-    if !text.contains(DEFINITION) {
+    let spans = spans_of_definitions(&text);
+    if spans.is_empty() {
         return text;
     }
-    let mut tokens = raw_tokens(&text).unwrap_or_default();
+    let is_kept = |(_, at): &(char, u32)| !spans.iter().any(|span| span.contains(at));
+    text.chars().zip(1..).filter(is_kept).map(|it| it.0).collect()
+}
+
+/// The definitions that a text's own calls have been given, each as it is written there.
+pub fn definitions_in(text: &str) -> Vec<String> {
+    let written = |span: Range<u32>| String::from_iter(text.chars().skip(span.start as usize - 1).take(span.len()));
+    spans_of_definitions(text).into_iter().map(|span| written(span).trim_end_matches([',', ' ']).to_owned()).collect()
+}
+
+/// Each with the comma after it.
+fn spans_of_definitions(text: &str) -> Vec<Range<u32>> {
+    if !text.contains(DEFINITION) {
+        return vec![];
+    }
+    let mut tokens = raw_tokens(text).unwrap_or_default();
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
     let (mut spans, mut at) = (vec![], 0);
     while at + 1 < tokens.len() {
@@ -191,8 +225,7 @@ pub fn without_definitions(text: String) -> String {
             at += 1;
         }
     }
-    let is_kept = |(_, at): &(char, u32)| !spans.iter().any(|span| span.contains(at));
-    text.chars().zip(1..).filter(is_kept).map(|it| it.0).collect()
+    spans
 }
 
 /// A body in which `$1` is a name, so that no statement takes it for its own placeholder.

@@ -43,7 +43,7 @@ pub use constraint::{CheckText, DropIndex, KeyKind, ReferenceOptions, WrittenCon
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use external::{CatalogTable, CreateExternalTable, StoredAs, Whereabouts};
 pub use function::{
-    CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, function_name, is_built_in,
+    CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, definitions_in, function_name, is_built_in,
     without_definitions,
 };
 pub use mention::{Mention, Qualifier, Rewritten, Role};

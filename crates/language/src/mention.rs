@@ -149,12 +149,16 @@ impl Mention {
             let has_star = crate::parse::has_star(&question)?;
             let own = Mention::all_in(&question)?.into_iter().map(|mention| (mention, has_star));
             for (mention, has_star) in own.chain(Mention::in_questions(&question)?) {
-                let span = mention.span.start + skipped..mention.span.end + skipped;
-                all.push((Mention { span, is_in_question: true, ..mention }, has_star));
+                all.push((mention.in_question_after(skipped), has_star));
             }
         }
         all.sort_by_key(|(mention, _)| mention.position());
         Ok(all)
+    }
+
+    /// One of a question, as one of the statement in which so many characters come before that.
+    pub(crate) fn in_question_after(self, skipped: u32) -> Mention {
+        Mention { span: self.span.start + skipped..self.span.end + skipped, is_in_question: true, ..self }
     }
 }
 
@@ -208,6 +212,12 @@ impl Rewritten {
             let whole = whole.or_else(|| mention.is_bare.then(|| mention.name.clone()));
             replacements.extend(whole.map(|whole| (mention, crate::quote_with_schema(&whole))));
         }
+        // A call that stays bare is one of `public`, since it has its definitions before any reader's path is asked.
+        for crate::FunctionCall { name, .. } in crate::FunctionCall::in_questions(original)? {
+            let whole = qualifier.map_or(Ok(None), |qualifier| qualifier(&name))?;
+            replacements.extend(whole.map(|whole| (name, crate::quote_with_schema(&whole))));
+        }
+        replacements.sort_by_key(|(mention, _)| mention.position());
         Ok(Rewritten::new(original, replacements))
     }
 

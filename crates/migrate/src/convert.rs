@@ -35,9 +35,13 @@ pub(crate) fn entry(old: &v1::Entry, identities: &Identities) -> Result<Entry> {
             let doubt = v2::review(&mut capture, &origin);
             captures::with_doubt(origin, capture, &table.name, doubt)
         }
-        v1::Body::Scenario(text) => {
-            Body::Scenario(NamedScenario { text, calls, names: identities.asked(old), dates: Default::default() })
-        }
+        v1::Body::Scenario(text) => Body::Scenario(NamedScenario {
+            text,
+            calls,
+            names: identities.asked(old),
+            functions: vec![],
+            dates: Default::default(),
+        }),
         v1::Body::View(view) => {
             let (inputs, asked) = (identities.inputs(&view), identities.asked(old));
             Body::View(View {

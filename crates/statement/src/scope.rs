@@ -399,6 +399,12 @@ impl Relations for Scope {
         self.results.get(name).map_or(&[], |shape| &shape.order)
     }
 
+    fn primary_key(&self, name: &str) -> Option<Vec<usize>> {
+        let table = &self.stored.get(name)?.entry;
+        let key = table.constraints()?.own.iter().find(|own| own.key_kind() == Some(language::KeyKind::Primary))?;
+        Some(table.constrained().positions(&key.columns))
+    }
+
     fn at_baseline(&self) -> Option<&dyn Relations> {
         Some(self.at_baseline.as_deref()?)
     }

@@ -8,6 +8,7 @@ use language::{FunctionCall, Kind, Name, Signature, function_name};
 
 use crate::entry::{Body, Entry};
 use crate::records::Binding;
+use crate::reference::Mismatch;
 use crate::transaction::Transaction;
 
 impl Entry {
@@ -51,10 +52,28 @@ impl Transaction {
         Ok(functions)
     }
 
-    /// The same for all calls of a query that is to be stored.
-    pub(crate) async fn bind_functions(&self, query: &str) -> Result<Vec<Binding>> {
+    /// The same for a call in the text of this view, function or named scenario. It keeps to those that there were, if it has recorded any.
+    pub(crate) async fn functions_as_stored(&self, call: &FunctionCall, holder: &Entry) -> Result<Vec<Arc<Entry>>> {
+        let mut functions = self.functions_for(call).await?;
+        if let Body::Scenario(scenario) = &holder.body {
+            // It keeps none from being dropped, and so goes by their types. Another must not take the place of one that is gone.
+            let known = Vec::from_iter(scenario.functions.iter().filter(|it| function_name(it) == call.name.name));
+            for identity in &known {
+                if self.find(identity).await?.is_none() {
+                    return Err(Mismatch::Gone.of_function(identity, holder));
+                }
+            }
+            functions.retain(|function| known.is_empty() || known.contains(&&function.table.name));
+        } else if functions.iter().any(|function| holder.reads(function.id)) {
+            functions.retain(|function| holder.reads(function.id) || holder.id == function.id);
+        }
+        Ok(functions)
+    }
+
+    /// Those that the calls of a text could mean, which is to be stored.
+    pub async fn bind_functions(&self, query: &str) -> Result<Vec<Binding>> {
         let mut bindings: Vec<Binding> = vec![];
-        for call in FunctionCall::all_in(query)? {
+        for call in FunctionCall::all_within(query)? {
             for function in self.functions_for(&call).await? {
                 if bindings.iter().all(|known| known.id != function.id) {
                     bindings.push(Binding { name: function.table.name.clone(), id: function.id, columns: vec![] });

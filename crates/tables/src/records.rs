@@ -155,6 +155,9 @@ pub struct NamedScenario {
     /// As written, in their parentheses, but that a bare name is one of the schema `public`.
     pub text: String,
     pub names: Vec<Binding>,
+    /// Those that its calls could mean, each by its name with its types.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub functions: Vec<String>,
     /// Absent until one of an earlier format has been migrated.
     #[serde(default)]
     pub calls: Option<Calls>,

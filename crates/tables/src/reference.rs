@@ -121,6 +121,11 @@ impl Mismatch {
         self.error([Code::UNKNOWN_COLUMN, Code::AMBIGUOUS_COLUMN], &what, holder)
     }
 
+    /// The same for a function, by its name with its types.
+    pub fn of_function(self, identity: &str, holder: &Entry) -> Error {
+        self.error([Code::UNKNOWN_FUNCTION, Code::new(b"42725")], &format!("function {identity}"), holder)
+    }
+
     fn error(self, [gone, in_doubt]: [Code; 2], what: &str, holder: &Entry) -> Error {
         let (code, why) = match self {
             Mismatch::Gone => (gone, "which is gone from what is asked"),

@@ -90,7 +90,8 @@ impl Transaction {
 
     /// Whether a named scenario's text is sure to need no writing out, which is quick to tell.
     pub async fn is_as_written(&self, scenario: &Entry, reader: Dates) -> Result<bool> {
-        if matches!(&scenario.body, Body::Scenario(it) if with_literals_as_stored(&it.text, it.dates, reader) != it.text)
+        if matches!(&scenario.body, Body::Scenario(it)
+            if !it.functions.is_empty() || with_literals_as_stored(&it.text, it.dates, reader) != it.text)
         {
             return Ok(false);
         }
@@ -148,7 +149,8 @@ impl<'w> Writer<'w> {
                 replacements.push((mention.clone(), item));
             }
             let mut definitions = vec![];
-            for call in FunctionCall::all_in(text)? {
+            // The questions of a statement that is typed are written out as they are asked.
+            for call in if holder.is_some() { FunctionCall::all_within(text)? } else { FunctionCall::all_in(text)? } {
                 let own = self.definitions_for(&call, holder).await;
                 let own = own.map_err(|error| Error { position: Some(call.name.position()), ..error })?;
                 own.iter().try_for_each(|definition| count(&mut added_bytes, definition, "functions"))?;
@@ -163,12 +165,12 @@ impl<'w> Writer<'w> {
         writing.boxed()
     }
 
-    /// Those that a call could mean. A stored text keeps to the ones that there were, if it depends on those.
+    /// Those that a call could mean.
     async fn definitions_for(&self, call: &FunctionCall, holder: Option<&Entry>) -> Result<Vec<String>> {
-        let mut functions = self.transaction.functions_for(call).await?;
-        if let Some(holder) = holder.filter(|holder| functions.iter().any(|function| holder.reads(function.id))) {
-            functions.retain(|function| holder.reads(function.id) || holder.id == function.id);
-        }
+        let functions = match holder {
+            Some(holder) => self.transaction.functions_as_stored(call, holder).await?,
+            None => self.transaction.functions_for(call).await?,
+        };
         let mut definitions = vec![];
         for function in functions {
             let Body::Function(signature, stored) = &function.body else { unreachable!("it is a function") };

@@ -44,6 +44,8 @@ const CHECKS_MAX: usize = 64;
 pub struct WholeParts {
     /// The queries that it computes by themselves, each by a column that its top operator defines, with all that it computes of them.
     pub outputs: BTreeMap<Column, Vec<Column>>,
+    /// Those of them that it computes to the end before it takes their first row, as it does a function's rows.
+    pub at_once: Columns,
     /// The marks of the joins that are only there to hold such a query.
     pub holders: Columns,
     /// The marks of the joins that hold the checks of a correlated subquery. Each has the columns of its answer, if that may go unread.

@@ -160,7 +160,11 @@ impl<'w> Search<'w> {
     /// Goes on below an operator that ends a block.
     fn input<'p>(&mut self, plan: &'p Plan, mut demand: Demand<'p>) -> Result<()> {
         if let Some(outputs) = plan.defines().iter().find_map(|column| self.whole.outputs.get(column)) {
-            self.whole_part(plan, outputs, demand.clone())?;
+            let mut own = demand.clone();
+            if plan.defines().iter().any(|column| self.whole.at_once.contains(column)) {
+                own.start_over(Extent::All);
+            }
+            self.whole_part(plan, outputs, own)?;
             self.read.extend(outputs);
         }
         match plan {

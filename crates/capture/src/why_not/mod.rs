@@ -16,7 +16,7 @@ use std::sync::atomic::AtomicUsize;
 
 use exact::{Code, Error, Expr, Result, Value};
 use futures::FutureExt;
-use language::{Binder, Condition, Name, WhatIf, without_definitions};
+use language::{Binder, Condition, Name, WhatIf};
 use statement::{Call, Rows, Scope};
 use whynot::{FurtherClues, Report, Set};
 
@@ -119,7 +119,7 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
         searched.check(&sql, Set::EMPTY, findings.row_mut()).await?;
         rows.push(report.explanation(
             Set::EMPTY,
-            &without_definitions(written::for_today(call, found, sql).await?),
+            &written::for_today(call, found, sql).await?,
             &findings,
             FurtherClues::None,
         )?);
@@ -148,12 +148,7 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
                 (_, Some((findings, relaxations))) => FurtherClues::OnTables(relaxations, findings),
                 _ => FurtherClues::None,
             };
-            rows.push(report.explanation(
-                *set,
-                &without_definitions(written::for_today(call, found, sql).await?),
-                findings,
-                clues,
-            )?);
+            rows.push(report.explanation(*set, &written::for_today(call, found, sql).await?, findings, clues)?);
         }
         if let Some(size) = explanations.undecided_from {
             call.notice(report.cut_short(size, &mut rows)?);

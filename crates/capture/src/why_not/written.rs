@@ -9,8 +9,8 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use language::tokens::name_behind_alias;
 use language::{
-    AsStored, Binder, Command, CreateCapture, Field, Mention, OperatorKind, Query, Relations, Rewritten, Statement,
-    quote_with_schema,
+    AsStored, Binder, Command, CreateCapture, Field, Mention, OperatorKind, Query, Relations, Rewritten, Role,
+    Statement, definitions_in, quote_with_schema, without_definitions,
 };
 use statement::Call;
 use tables::{CapturedTables, Found};
@@ -29,12 +29,31 @@ pub(super) fn tells_limits_apart(relaxations: &Relaxations) -> bool {
 /// Relaxed SQL that has been checked over the captured tables, as the asker's session has to write it now.
 pub(super) async fn for_today(call: &Call, capture: &Found, sql: String) -> Result<String> {
     let setting = setting_for(call, capture, &sql)?;
-    let mut sql = with_names_of_today(call, capture, sql).await?;
+    let sql = with_names_of_today(call, capture, sql).await?;
+    let mut sql = with_plain_calls(call, capture, sql).await;
     if call.transaction.search_path(&call.settings.search_path(&call.user.name)).await?.is_some() {
-        let bare = Mention::all_in(&sql)?.into_iter().filter(|mention| mention.is_bare);
-        sql = Rewritten::new(&sql, bare.map(|it| (it.clone(), quote_with_schema(&it.name))).collect()).text;
+        let mut whole = vec![];
+        for mention in Mention::with_calls_in(&sql)?.into_iter().filter(|mention| mention.is_bare) {
+            if mention.role != Role::Called || !call.transaction.functions_named(&mention.name).await?.is_empty() {
+                whole.push((mention.clone(), quote_with_schema(&mention.name)));
+            }
+        }
+        sql = Rewritten::new(&sql, whole).text;
     }
     Ok(setting + &sql)
+}
+
+/// The query without its functions' definitions, if its calls would be given just the captured ones again.
+async fn with_plain_calls(call: &Call, capture: &Found, sql: String) -> String {
+    let (count, origin) = (definitions_in(&sql).len(), capture.entry.origin().expect("it is a capture"));
+    if count == 0 {
+        return sql;
+    }
+    let plain = without_definitions(sql.clone());
+    // Whatever keeps today's from being told, the captured ones are right.
+    let Ok(today) = call.transaction.write_out_views(&plain, origin.dates).await else { return sql };
+    let (given, captured) = (definitions_in(&today.text), definitions_in(&origin.over_tables));
+    if given.len() == count && given.iter().all(|definition| captured.contains(definition)) { plain } else { sql }
 }
 
 /// What has to come before the capture's query, if that would mean something else in the asker's time zone.

@@ -134,15 +134,18 @@ impl Binder<'_> {
 
     fn source(&mut self, source: &TableFactor, moved: MovedConjuncts) -> Result<(Plan, Scope)> {
         self.count_relation()?;
-        let mut is_scalar = false;
+        let (mut is_scalar, mut primary_key) = (false, None);
         let (plan, name, mut columns, alias) = match source {
             TableFactor::Table { name: written, alias, args: None, sample: None, .. } => {
                 let name = Name::of_relation(written);
                 let named_by_with = self.copy_of_cte(&name, written.0.len() == 1)?;
                 let is_stored = named_by_with.is_none();
                 let (plan, columns) = named_by_with.map_or_else(|| self.scan(&name), Ok)?;
+                primary_key = self.relations.primary_key(&name.text).filter(|_| is_stored);
                 if is_stored && alias.is_none() {
-                    return Ok((plan, Scope::of_named(&name, columns)));
+                    let mut scope = Scope::of_named(&name, columns);
+                    scope.relations[0].primary_key = primary_key;
+                    return Ok((plan, scope));
                 }
                 (plan, Some(name), columns, alias)
             }
@@ -210,7 +213,9 @@ impl Binder<'_> {
             rename(columns.iter_mut().map(|(name, _)| name), alias)?;
         }
         let mut scope = Scope::of(alias.as_ref().map(|alias| Name::of(&alias.name)).or(name), columns);
-        scope.relations.iter_mut().for_each(|relation| relation.is_scalar = is_scalar);
+        if let Some(relation) = scope.relations.first_mut() {
+            (relation.is_scalar, relation.primary_key) = (is_scalar, primary_key);
+        }
         Ok((plan, scope))
     }
 

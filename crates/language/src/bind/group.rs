@@ -266,6 +266,8 @@ impl Binder<'_> {
         if has_several_sets {
             grouping.keys.iter_mut().for_each(unmark);
         }
+        let in_every_set = (0..written.len()).filter(|key| grouping.sets.iter().all(|set| set.contains(key)));
+        let common_keys = Vec::from_iter(in_every_set.map(|key| grouping.keys[key].clone()));
         plan = self.subqueries.attach(
             &mut self.builder,
             plan,
@@ -315,7 +317,12 @@ impl Binder<'_> {
         }
         let mut mentions = self.scopes.mentions[first_mention..].iter();
         let position = mentions.find(|used| used.column == stray && !used.is_before_grouping).map(|used| used.position);
-        Err(self.not_grouped(&scope.name_of(stray).unwrap_or_default(), position, groups_by_subquery))
+        let name = scope.name_of(stray).unwrap_or_default();
+        if scope.is_decided_by(stray, &common_keys) {
+            let error = Error::unsupported(format_args!("reading \"{name}\" after GROUP BY its table's primary key"));
+            return Err(Error { position, ..error.with_hint("Group by it too, which gives the same groups.") });
+        }
+        Err(self.not_grouped(&name, position, groups_by_subquery))
     }
 
     fn not_grouped(&self, column: &str, position: Option<u32>, groups_by_subquery: bool) -> Error {

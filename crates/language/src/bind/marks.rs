@@ -9,7 +9,7 @@ use sqlparser::ast;
 
 use super::Binder;
 use super::naming::position;
-use super::relax::{Conjunct, KeyEqualities, OperatorLabel, key_equalities, looked_up, named, subject};
+use super::relax::{Conjunct, KeyEqualities, OperatorLabel, as_shown, key_equalities, looked_up, named, subject};
 use super::scope::Scope;
 use crate::build::decorrelate::depends;
 use crate::build::mark::mark;
@@ -136,9 +136,7 @@ impl Binder<'_> {
             KeyEqualities::Written(mut conjuncts) => {
                 let (written, on) = conjuncts.iter().map(|each| (each.written.clone(), each.bound.clone())).unzip();
                 let keys = key_equalities(&mut conjuncts, ours, theirs, &[], &self.subqueries).into_iter();
-                let keys = keys.filter_map(|key| {
-                    Some((crate::without_definitions(looked_up(&key, theirs)?.to_string()), our_side(&key.bound)?))
-                });
+                let keys = keys.filter_map(|key| Some((as_shown(looked_up(&key, theirs)?), our_side(&key.bound)?)));
                 (OperatorLabel::Conjuncts(written), keys.collect(), on)
             }
         };
@@ -163,5 +161,5 @@ fn compared(written: &ast::Expr, bound: &Expr) -> Option<(String, Expr)> {
     let Expr::Call { function, args, .. } = bound else { return None };
     let mut varying = args.iter().filter(|side| function.is_comparison() && !side.columns().is_empty());
     let (Some(value), None) = (varying.next(), varying.next()) else { return None };
-    Some((crate::without_definitions(subject(written, bound)?.to_string()), value.clone()))
+    Some((as_shown(subject(written, bound)?), value.clone()))
 }

@@ -112,6 +112,11 @@ pub trait Relations {
         Declared::of(&self.relation(name)?.columns[position])
     }
 
+    /// The positions of the relation's primary key, if it has one.
+    fn primary_key(&self, _name: &str) -> Option<Vec<usize>> {
+        None
+    }
+
     /// What the names mean to a sweep's axes and a search's target, if that differs.
     fn at_baseline(&self) -> Option<&dyn Relations> {
         None

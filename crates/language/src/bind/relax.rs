@@ -81,7 +81,7 @@ impl OperatorLabel {
     fn spellings(&self) -> Vec<String> {
         match self {
             OperatorLabel::Conjuncts(conjuncts) => {
-                conjuncts.iter().map(|each| with_plain_literals(unparenthesized(each).to_string())).collect()
+                conjuncts.iter().map(|each| as_shown(unparenthesized(each))).collect()
             }
             OperatorLabel::Words(words) => vec![words.clone()],
         }
@@ -91,7 +91,7 @@ impl OperatorLabel {
 impl Binder<'_> {
     /// A conjunct of the clause of this name.
     pub(super) fn conjunct<'q>(&mut self, written: &'q ast::Expr, name: &str) -> Result<Conjunct<'q>> {
-        let is_it = |(pin, _): &(Name, bool)| pin.text == with_plain_literals(unparenthesized(written).to_string());
+        let is_it = |(pin, _): &(Name, bool)| pin.text == as_shown(unparenthesized(written));
         let bound =
             self.pinned_if(|relaxing| relaxing.pins.iter().any(is_it), |binder| binder.predicate(written, name))?;
         Ok(Conjunct { written, bound })
@@ -319,7 +319,7 @@ impl Switches {
             let Some(switch) = self.switch(kind, at, || OperatorLabel::Conjuncts(vec![written.clone()])) else {
                 return bound;
             };
-            self.newest_operator().subject = subject(written, &bound).map(ToString::to_string);
+            self.newest_operator().subject = subject(written, &bound).map(as_shown);
             Expr::any([switch, bound])
         });
         conditions.collect()
@@ -350,7 +350,7 @@ impl Switches {
         let InnerJoin { left, mut right, position: at, keys } = join;
         let (label, subject, places, on) = match keys {
             KeyEqualities::Written(keys) => {
-                let subject = keys.first().and_then(|key| looked_up(key, &right)).map(ToString::to_string);
+                let subject = keys.first().and_then(|key| looked_up(key, &right)).map(as_shown);
                 let places = keys.iter().filter_map(|key| position(key.written)).collect();
                 let (written, on) = keys.into_iter().map(|key| (key.written.clone(), key.bound)).unzip();
                 (OperatorLabel::Conjuncts(written), subject, places, on)
@@ -412,6 +412,11 @@ pub(super) fn key_equalities<'q>(
         _ => false,
     };
     conjuncts.extract_if(.., is_key).collect()
+}
+
+/// An expression without what has been written into it for the binder.
+pub(super) fn as_shown(written: &ast::Expr) -> String {
+    with_plain_literals(written.to_string())
 }
 
 /// The side of a key equality that is over the earlier tables.

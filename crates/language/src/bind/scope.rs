@@ -38,6 +38,8 @@ pub(super) struct Relation {
     pub stand_in: Option<String>,
     /// Whether it is a function of one column, which its own name then stands for too.
     pub is_scalar: bool,
+    /// The places of its columns that are its table's primary key.
+    pub primary_key: Option<Vec<usize>>,
     columns: Columns,
 }
 
@@ -103,6 +105,7 @@ impl Scope {
             whole_name: None,
             stand_in: None,
             is_scalar: false,
+            primary_key: None,
             columns: columns.clone(),
         });
         Scope { relations: relation.into_iter().collect(), columns }
@@ -116,6 +119,7 @@ impl Scope {
             whole_name: Some(whole.text.clone()),
             stand_in: None,
             is_scalar: false,
+            primary_key: None,
             columns: columns.clone(),
         };
         Scope { relations: vec![relation], columns }
@@ -188,6 +192,15 @@ impl Scope {
     pub fn has_namesake(&self, at: u32) -> bool {
         let (own, others): (Vec<_>, Vec<_>) = self.relations.iter().partition(|it| it.name.position == at);
         own.iter().any(|own| others.iter().any(|other| other.qualifier() == own.qualifier()))
+    }
+
+    /// Whether the column is one of a table whose whole primary key is among these values.
+    pub fn is_decided_by(&self, column: Column, values: &[Expr]) -> bool {
+        self.relations.iter().any(|Relation { columns, primary_key, .. }| {
+            let is_given = |place: &usize| columns.get(*place).is_some_and(|(_, own)| values.contains(own));
+            columns.iter().any(|(_, own)| *own == column.into())
+                && primary_key.as_ref().is_some_and(|key| key.iter().all(is_given))
+        })
     }
 
     /// A column's qualified name, if it is one of these.

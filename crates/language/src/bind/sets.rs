@@ -62,6 +62,12 @@ impl Binder<'_> {
         let exprs = values.iter_mut().chain([&mut count]);
         let mut plan = self.subqueries.attach(&mut self.builder, Plan::unit(), exprs)?.series(place, places(count));
         let columns = self.builder.materialize(&mut plan, values);
+        if json_family(name).is_some_and(|(_, rest)| rest.starts_with("to_record")) {
+            // PostgreSQL converts every field of every record, whichever the query reads.
+            let mark = self.builder.compute(&mut plan, true.into());
+            self.builder.note_whole(&plan, mark, columns.clone());
+            self.builder.whole.at_once.insert(mark);
+        }
         Ok((plan.keep(columns.clone()), names.into_iter().zip(columns.into_iter().map(Expr::from)).collect()))
     }
 

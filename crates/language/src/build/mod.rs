@@ -183,6 +183,9 @@ impl PlanBuilder {
                 let keys = keys.iter().filter_map(|key| renamed.get(key).copied()).collect();
                 self.whole.idle_sorts.insert(copied, keys);
             }
+            if self.whole.at_once.contains(&original) {
+                self.whole.at_once.insert(copied);
+            }
             if self.whole.holders.contains(&original) {
                 self.whole.holders.insert(copied);
             }

@@ -94,6 +94,10 @@ impl Dialect for Ours {
                 Some(prefixed(parser, UnaryOperator::Not, Precedence::UnaryNot).map(with_not_inside_exists))
             }
             [Token::Word(word), next] if word.keyword == Keyword::INTERVAL && !is_name(word, next) => interval(parser),
+            // It knows a typed literal only if the type's name is a keyword.
+            [Token::Word(word), next] if word.keyword == Keyword::NoKeyword && is_string(next) => {
+                Some(typed_string(parser))
+            }
             [Token::Word(_), Token::Period] if is_subscripted_path(parser) => Some(path(parser)),
             [Token::Word(word), next] if is_name(word, next) => Some(parser.parse_identifier().map(Expr::Identifier)),
             [Token::LParen, Token::LParen] if holds_a_query(parser, 0) => Some(subquery(parser)),
@@ -203,9 +207,7 @@ fn interval(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
     let is_field = |token: &Token| matches!(token, Token::Word(word) if [YEAR, MONTH, DAY, HOUR, MINUTE, SECOND].contains(&word.keyword));
     let [_, second, third] = parser.peek_tokens_ref().map(|next| &next.token);
     match second {
-        Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_)
-            if !is_field(third) =>
-        {
+        _ if is_string(second) && !is_field(third) => {
             parser.advance_token();
             Some(parser.parse_value().map(|value| {
                 Expr::Interval(ast::Interval {
@@ -220,6 +222,11 @@ fn interval(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         Token::LParen if matches!(third, Token::Number(..)) => Some(typed_string(parser)),
         _ => None,
     }
+}
+
+fn is_string(token: &Token) -> bool {
+    use Token::{DollarQuotedString, EscapedStringLiteral, SingleQuotedString, UnicodeStringLiteral};
+    matches!(token, SingleQuotedString(_) | EscapedStringLiteral(_) | UnicodeStringLiteral(_) | DollarQuotedString(_))
 }
 
 fn typed_string(parser: &mut Parser) -> Result<Expr, ParserError> {

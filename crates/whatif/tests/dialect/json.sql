@@ -53,3 +53,22 @@ SELECT r.* FROM a, jsonb_to_record(to_jsonb(a)) AS r(x numeric, d date, none tex
 SELECT * FROM jsonb_to_recordset('[{"a": 1, "b": [1, 2]}, {"a": "2"}]') AS r(a integer, b integer[])
 SELECT jsonb_array_elements(to_jsonb(a)) FROM a
 SELECT key FROM a, jsonb_each(to_jsonb(id))
+
+-- Every field of every record is converted, whichever the query reads
+SELECT a FROM jsonb_to_recordset('[{"a": 1, "b": "2"}, {"a": 2, "b": "x"}]') x (a int, b int)
+SELECT sum(b) FROM jsonb_to_recordset('[{"a": 1, "b": "2"}, {"a": 2, "b": "x"}]') x (a int, b int) WHERE a = 1
+SELECT a FROM json_to_recordset('[{"a": 1}, {"a": 1, "b": "x"}]') x (a int, b int) LIMIT 1
+SELECT a FROM json_to_recordset('[{"a": 1, "b": "x"}]') x (a int, b int) LIMIT 0
+SELECT count(*) FROM jsonb_to_recordset('[1]') x (a int)
+SELECT count(*) FROM json_to_record('[1]') x (a int)
+SELECT a FROM jsonb_to_record('{"a": 1, "b": "long"}') x (a int, b varchar(2))
+SELECT EXISTS (SELECT FROM jsonb_to_recordset('[{"a": 1}, {"a": "x"}]') x (a int))
+WITH w AS (SELECT * FROM jsonb_to_recordset('[{"a": 1, "b": "x"}]') x (a int, b int)) SELECT a FROM w
+SELECT id, r.k FROM a, jsonb_to_record(to_jsonb(a)) r (k int, s int)
+SELECT id, r.k FROM a, jsonb_to_record(to_jsonb(a)) r (k int, s int) WHERE a.s IS NULL
+SELECT id, r.k FROM a LEFT JOIN jsonb_to_recordset(jsonb_build_array(to_jsonb(a))) r (k int, s int) ON r.k > 1
+SELECT id, r.k FROM a LEFT JOIN jsonb_to_recordset(jsonb_build_array(to_jsonb(a))) r (k int, x numeric) ON r.k > 1
+SELECT id, (SELECT count(*) FROM jsonb_to_recordset(jsonb_build_array(to_jsonb(a))) r (s int)) FROM a
+SELECT id, (SELECT count(*) FROM jsonb_to_recordset(jsonb_build_array(to_jsonb(a))) r (s int)) FROM a WHERE s IS NULL
+SELECT sum(r.k) FROM a, jsonb_to_record(jsonb_build_object('k', k, 'x', x)) r (k int, x numeric(3,2))
+SELECT sum(r.k) FROM a, jsonb_to_record(jsonb_build_object('k', k, 'x', x)) r (k int, x numeric(4,2))

@@ -19,3 +19,9 @@ SELECT date_trunc('hour', '2026-10-25 00:30+00'::timestamptz + n * interval '1 h
 SELECT date_trunc('day', d, 'Europe/Nowhere') FROM a
 SELECT id, make_timestamp(2024, id, 1, k, 0, 1.5), make_timestamptz(2024, id, 1, 24, 0, 0), make_timestamptz(2024, id, 1, 0, 0, 0, 'Europe/Lisbon') FROM a
 SELECT make_timestamp(2024, 1, 1, 24, 0, 1)
+
+-- A literal after the name of a type that is no keyword
+SELECT daterange '[2024-01-01,2024-02-01]', int4range E'(1,3]', numrange $$[1.5,)$$, bpchar 'a '
+SELECT id FROM a WHERE tstzrange '[2024-02-01,)' @> d::timestamptz AND NOT tsrange 'empty' @> d::timestamp
+SELECT int8range '[2,1]'
+SELECT no_such_type 'a'
