@@ -12,4 +12,4 @@ Found by: a tester (a model)
 
 **Test.** The last section of `dialect/json.sql`.
 
-**Cost.** The fields are converted once more, unless the answer converts them all and the call reads no other table. As all side checks do, it errs towards raising nothing where a `LIMIT` may stop the table that the call reads.
+**Cost.** The fields are converted once more, unless the answer converts them all and the call reads no other table. As all side checks do, it errs towards raising nothing where a `LIMIT` may stop the table that the call reads, and in the step of a recursion.
