@@ -21,7 +21,7 @@ Each is one run of a development build against the last one before it, on a busy
 | **Wait out 500 as we do 503** | S3 asks for both to be repeated. |
 
 The library tells of its own repeats, by which we know a write's outcome to be unknown. It cannot see ours. So "500, then 403" would have read as "nothing was written", though the
-first request may have been carried out. The refusal is now passed on as a 500.
+first request may have been carried out. The refusal is now passed on as a 500. We first spared 503, which from S3 means that nothing was done. But a proxy gives it for a lost reply too.
 
 ## A slow link
 

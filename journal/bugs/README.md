@@ -4,6 +4,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1194 are mended
 Each has a page: how it showed, its cause, its fix and its test. 1192 are mended, and 48 are open. Each page says who found it, where that was recorded.
 Each has a page: how it showed, its cause, its fix and its test. 1191 are mended, and 49 are open. Each page says who found it, where that was recorded.
 Each has a page: how it showed, its cause, its fix and its test. 1192 are mended, and 49 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1193 are mended, and 49 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -573,7 +574,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1192 are mended
 | [A time or an interval that was made a text on `pg_catalog` was misspelt](time_as_text_on_pg_catalog_is_misspelt.md) |  |
 | [`AT TIME ZONE` on `pg_catalog` gave the time in UTC](time_zone_on_pg_catalog_is_passed_over.md) | That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the type stayed `timestamptz` until [a later fix](pg_catalog_keeps_some_of_datafusions_ways.md). |
 | [A `timestamp` on `pg_catalog` was shown as a `timestamptz`](timestamp_on_pg_catalog_gets_a_zone.md) | One more relation is derived when the listing changes. |
-| [`json_to_recordset` raises no error for a field that the query does not read](to_recordset_skips_values_that_fail.md) | The fields are converted once more, unless the answer converts them all and the call reads no other table. As all side checks do, it errs towards raising nothing where a `LIMIT` may stop the table that the call reads. |
+| [`json_to_recordset` raises no error for a field that the query does not read](to_recordset_skips_values_that_fail.md) | The fields are converted once more, unless the answer converts them all and the call reads no other table. As all side checks do, it errs towards raising nothing where a `LIMIT` may stop the table that the call reads, and in the step of a recursion. |
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
 | [`trace()` beside an accepted capture mixed two editions of a time zone](trace_beside_an_accepted_capture_mixes_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [`trace()` found no rows for a key that the join casts to `real`](trace_carries_a_key_past_a_cast_that_rounds.md) |  |
@@ -896,6 +897,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1192 are mended
 | [If a firewall closes only a voter's client port, every write takes ten seconds, and health is well](every_write_waits_for_a_voter_whose_port_is_closed.md) | A voter that takes over 150 ms gets up to five more reads for each look at the voters. |
 | [Every write waited for two nodes behind one firewall](every_write_waits_for_two_nodes_behind_one_firewall.md) |  |
 | [While one node of five runs on a failed disk, every write on the other nodes takes ten seconds, for as long as that node runs](every_write_waits_ten_seconds_for_a_failed_disk.md) |  |
+| [An export to S3 is called failed, though its file is there](export_is_called_failed_though_it_is_there.md) | A write that S3 first throttles and then refuses gets `40003`, though nothing was written. |
 | [While S3 does not answer, no timeout or cancel stops a `COPY … TO`](export_to_a_silent_store_cannot_be_stopped.md) |  |
 | [An export that fails leaves its parts on S3](failed_upload_leaves_its_parts_on_s3.md) | The abort is sent beside the error, and no longer before it. A node that dies still leaves its parts. |
 | [One false alarm made a shuffle wait for a stalled disk](false_alarm_brings_back_a_stalled_disk.md) | 200 ms for each fault past the second. |

@@ -73,8 +73,8 @@ impl HttpService for Patient {
                 *response.status_mut() = doubt.filter(|_| !status.is_success()).unwrap_or(status);
                 return Ok(response);
             }
-            // A write that got 500 may have been carried out, so no later refusal may pass for its only answer.
-            if status == 500 && !request.method().is_safe() {
+            // A write that got 500, or a proxy's 503, may have been carried out. No later refusal may pass for its only answer.
+            if status.is_server_error() && !request.method().is_safe() {
                 doubt = Some(status);
             }
             drop(response);

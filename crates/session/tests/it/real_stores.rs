@@ -88,6 +88,15 @@ async fn internal_errors_are_waited_out_and_leave_a_refusal_in_doubt() {
 }
 
 #[tokio::test]
+async fn a_refusal_is_in_doubt_after_a_503_and_not_after_a_429() {
+    let (statuses, asked) = ([503, 404, 429, 404], AtomicUsize::new(0));
+    let next = move |_: &Seen| refusal(Some(statuses[asked.fetch_add(1, Ordering::SeqCst)]));
+    let (_node, mut client, _) = start(ClientOptions::new(), next).await;
+    assert_eq!(client.code(SMALL).await, "40003");
+    assert_eq!(client.code(SMALL).await, "58000");
+}
+
+#[tokio::test]
 async fn a_bucket_is_followed_to_its_region() {
     let redirect = |seen: &Seen| {
         let moved = (StatusCode::MOVED_PERMANENTLY, [("x-amz-bucket-region", "far-2")]).into_response();
