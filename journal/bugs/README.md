@@ -1,10 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1194 are mended, and 48 are open. Each page says who found it, where that was recorded.
-Each has a page: how it showed, its cause, its fix and its test. 1192 are mended, and 48 are open. Each page says who found it, where that was recorded.
-Each has a page: how it showed, its cause, its fix and its test. 1191 are mended, and 49 are open. Each page says who found it, where that was recorded.
-Each has a page: how it showed, its cause, its fix and its test. 1192 are mended, and 49 are open. Each page says who found it, where that was recorded.
-Each has a page: how it showed, its cause, its fix and its test. 1193 are mended, and 49 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1200 are mended, and 48 are open. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
