@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::decline::Decline;
 use crate::frame::Frame;
-use crate::sifted::Sifted;
 use crate::table::{Columns, Table};
 
 /// What a value is taken to cost. Most are 8 bytes, a text's view is 16, and buffers are copied as they grow.
@@ -130,7 +129,6 @@ impl fmt::Display for Trace {
 pub struct Context {
     pub fresh: Fresh,
     pub trace: Trace,
-    pub sifted: Sifted,
     limits: Limits,
     claimed_bytes: usize,
     held_bytes: usize,
@@ -138,14 +136,7 @@ pub struct Context {
 
 impl Context {
     pub fn new(plan: &Plan, limits: Limits) -> Context {
-        Context {
-            fresh: Fresh::after([plan]),
-            trace: Trace::default(),
-            sifted: Sifted::default(),
-            limits,
-            claimed_bytes: 0,
-            held_bytes: 0,
-        }
+        Context { fresh: Fresh::after([plan]), trace: Trace::default(), limits, claimed_bytes: 0, held_bytes: 0 }
     }
 
     /// Accounts for rows that are about to be made. A plan that comes near the bound is better served by an executor

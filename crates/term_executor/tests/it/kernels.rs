@@ -213,7 +213,7 @@ impl Maker {
     fn plan(&mut self) -> Plan {
         let columns = TERMS.iter().map(|ty| self.fresh.column(*ty)).enumerate().collect();
         let (mut plan, joined_at) = (Plan::Scan { source: Source::Terms(0), columns }, self.rng.random_range(0..4));
-        // As a patch does: a few owners, or a few days.
+        // A few owners, or a few days.
         if self.rng.random_bool(0.25) {
             let listed = [0, 4].map(|at| plan.columns()[at]).map(|key| {
                 call(Function::In((0..2).map(|_| value(key.ty, self.rng.random_range(0..300))).collect()), [key.into()])
@@ -271,7 +271,7 @@ impl Maker {
         plan.aggregate(keys, (0..3).map(aggregate).collect())
     }
 
-    /// As a patch has: scans under filters that are the same, or that differ only in their columns.
+    /// Scans under filters that are the same, or that differ only in their columns.
     fn twice(&mut self) -> Plan {
         let (seed, swaps): (u64, _) = (self.rng.random(), self.rng.random_bool(0.3));
         let inputs = Vec::from([false, swaps].map(|swaps| {

@@ -2,11 +2,14 @@
 //!
 //! A frame is handed all the way up before the next is begun, so what is made of a segment is used while in the cache.
 
+mod aggregate;
+mod join;
+mod limit;
+
 use std::borrow::Cow;
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use algebra::{JoinKind, Pairing, Plan, SortKey, Source, join_keys};
+use algebra::{JoinKind, Pairing, Plan, Source, join_keys};
 
 use exact::{Code, Column, Error, Expr, Result, Value, Vector};
 
@@ -14,18 +17,14 @@ use crate::aggregate::{Aggregation, Unrolling};
 use crate::context::{Context, Limits, Trace};
 use crate::decline::{Computed, Remainder};
 use crate::frame::Frame;
-use crate::join::{Extremes, Join};
 use crate::separate::{Gathered, Partitioned};
-use crate::sort::{Contenders, sort};
+use crate::sort::sort;
 use crate::table::{Columns, Table};
 use crate::window::WindowOperator;
-use crate::{Batch, Terms, leaders, sifted};
+use crate::{Batch, Terms, leaders};
 
 /// Copying this many rows costs about as much as taking one more frame through a plan.
 const FEW_ROWS: usize = 2048;
-/// The most rows of a product's small side that are taken as constants, since each takes a frame through the rest of
-/// the plan.
-const CONSTANT_ROWS_MAX: usize = 8;
 /// The most pairs that one frame of a product stands for.
 pub const PRODUCT_ROWS_MAX: usize = 1 << 26;
 
@@ -85,12 +84,6 @@ fn with_columns(mut table: Table, columns: impl IntoIterator<Item = (Column, Vec
     table
 }
 
-/// A limit, a series and a window may refuse the values of expressions that do not fail themselves.
-fn can_fail(operator: &Plan) -> bool {
-    matches!(operator, Plan::Limit { .. } | Plan::Series { .. } | Plan::Window { .. } | Plan::Recursion { .. })
-        || operator.exprs().into_iter().any(Expr::can_fail)
-}
-
 fn constant(expr: &Expr) -> Result<Value> {
     Ok(expr.evaluate(1, &|_| unreachable!("it reads no column"))?.value(0))
 }
@@ -136,28 +129,7 @@ impl<'a> Run<'a> {
         self.at_least_one(plan, needed, unrolling, sink, |run, sink| run.operate(plan, needed, unrolling, sink))
     }
 
-    /// The same, or fewer rows that make the same aggregates.
-    fn frames_for(
-        &mut self,
-        (aggregation, unrolling): (&Aggregation, Option<&Unrolling>),
-        plan: &Plan,
-        needed: &Columns,
-        sink: Sink,
-    ) -> Result<()> {
-        match plan {
-            Plan::Keep { input, .. } => self.frames_for((aggregation, unrolling), input, needed, sink),
-            Plan::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, on }
-                if let Some(extremes) = aggregation.extremes_of(&within(needed, right)) =>
-            {
-                self.at_least_one(plan, needed, None, sink, |run, sink| {
-                    run.join(*kind, (left, right), on, (needed, &extremes, None), sink)
-                })
-            }
-            _ => self.frames_beside(unrolling, plan, needed, sink),
-        }
-    }
-
-    /// The same, or fewer rows of which the same pass these conditions.
+    /// As [`Run::frames`], or fewer rows of which the same pass these conditions.
     fn frames_under(
         &mut self,
         (conditions, unrolling): (&[Expr], Option<&Unrolling>),
@@ -259,18 +231,7 @@ impl<'a> Run<'a> {
                 with_columns(rows.take(&[]), [(*column, Vector::from_values(&[], column.ty))])
             }
             Plan::Sort { input, keys } => sort(&self.table(input, &and_reads())?, keys)?,
-            Plan::Limit { input, offset, count } => {
-                let offset = row_count(offset, "OFFSET", b"2201X")?.unwrap_or(0);
-                let end = row_count(count, "LIMIT", b"2201W")?.map(|count| count.saturating_add(offset));
-                let table = match &**input {
-                    _ if end == Some(offset) => Table::concat(vec![], needed),
-                    Plan::Sort { input: unsorted, keys } if let (Some(leading), Some(end)) = (keys.first(), end) => {
-                        sort(&self.contenders(unsorted, *leading, end, &(needed | &input.reads()))?, keys)?
-                    }
-                    _ => self.first_rows(input, end.unwrap_or(usize::MAX), needed)?,
-                };
-                table.take(&(0..table.rows as u32).take(end.unwrap_or(usize::MAX)).skip(offset).collect::<Vec<_>>())
-            }
+            Plan::Limit { input, offset, count } => self.limit(input, (offset, count), needed)?,
             Plan::Vary { .. } => return Err(Error::internal("a plan was run before its scenario was filled in")),
         };
         sink(table.into(), &mut self.context)
@@ -285,64 +246,16 @@ impl<'a> Run<'a> {
         read: &Columns,
         sink: Sink,
     ) -> Result<()> {
-        let (number, mut place, mut picked) = (self.context.sifted.number(input, conditions), 0, vec![]);
+        let mut picked = vec![];
         self.frames_under((conditions, unrolling), input, read, &mut |mut frame, context| {
             let rows = frame.live_rows();
-            sifted::filter(&mut frame, conditions, number, place, context);
-            place += 1;
+            conditions.iter().for_each(|condition| frame.filter(condition, context));
             if frame.live_rows() == rows || frame.live_rows() > FEW_ROWS {
                 return sink(frame, context);
             }
             frame.settle(needed, context).and_then(|table| context.hold(table, &mut picked))
         })?;
         if picked.is_empty() { Ok(()) } else { sink(self.context.concat(picked, needed)?.into(), &mut self.context) }
-    }
-
-    fn aggregate(
-        &mut self,
-        input: &Plan,
-        aggregation: &Aggregation,
-        additive: bool,
-        read: &Columns,
-        sink: Sink,
-    ) -> Result<()> {
-        let (shared, mut counted, mut ungrouped) = (RefCell::new((Gathered::default(), sink)), vec![], None);
-        let mut take_part = |part: Table, context: &mut Context| {
-            let (all, sink) = &mut *shared.borrow_mut();
-            if additive { sink(part.into(), context) } else { context.hold(part, &mut all.parts) }
-        };
-        let unrolling = Unrolling::of(aggregation, (input, read), &mut take_part);
-        self.frames_for((aggregation, unrolling.as_ref()), input, read, &mut |mut frame, context| {
-            let (all, sink) = &mut *shared.borrow_mut();
-            if ungrouped.is_none() && aggregation.parts_are_rows() && aggregation.parts_are_single(&frame) {
-                return match additive {
-                    true => sink(aggregation.row_by_row(frame, context)?, context),
-                    false => context.hold_frame(&frame).map(|()| ungrouped = Some(frame)),
-                };
-            }
-            if let Some(column) = aggregation.counted_in(&mut frame, context) {
-                return context.hold_frame(&frame).map(|()| counted.push((frame, column)));
-            }
-            match aggregation.key_ranges(&mut frame, additive, context) {
-                Some(key_ranges) if additive => sink(aggregation.stream_parts(frame, &key_ranges, context)?, context),
-                Some(key_ranges) => context.hold_frame(&frame).map(|()| all.frames.push((frame, key_ranges))),
-                None if additive && aggregation.parts_are_rows() => {
-                    sink(aggregation.part(frame, context)?.into(), context)
-                }
-                None => aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
-            }
-        })?;
-        let (mut all, sink) = shared.into_inner();
-        if let (Some(frame), context) = (ungrouped, &mut self.context) {
-            if all.frames.is_empty() && all.parts.is_empty() {
-                return sink(aggregation.row_by_row(frame, context)?, context);
-            }
-            aggregation.part(frame, context).and_then(|part| context.hold(part, &mut all.parts))?;
-        }
-        if !counted.is_empty() {
-            return sink(aggregation.count_apart(counted, all.parts, &mut self.context)?.into(), &mut self.context);
-        }
-        all.finish(aggregation, &mut self.context, sink)
     }
 
     fn window(&mut self, input: &Plan, window: &WindowOperator, sink: Sink) -> Result<()> {
@@ -352,29 +265,6 @@ impl<'a> Run<'a> {
             None => window.part(frame, context).and_then(|part| context.hold(part, &mut all.parts)),
         })?;
         all.finish(window, &mut self.context, sink)
-    }
-
-    /// So many of a plan's rows or more, if it has them. What is left of a frame is not computed.
-    fn first_rows(&mut self, plan: &Plan, count: usize, needed: &Columns) -> Result<Table> {
-        let mut tables = vec![];
-        let mut missing = count;
-        self.frames(plan, needed, &mut |frame, context| {
-            let table = frame.settle_some(needed, missing, context, |_| {})?;
-            missing = missing.saturating_sub(table.rows);
-            context.hold(table, &mut tables)
-        })?;
-        self.context.concat(tables, needed)
-    }
-
-    /// The rows that may be among the first so many, going by one key.
-    fn contenders(&mut self, plan: &Plan, key: SortKey, count: usize, needed: &Columns) -> Result<Table> {
-        let mut contenders = Contenders::new(key, count);
-        let mut tables = vec![];
-        self.frames(plan, needed, &mut |frame, context| {
-            let table = frame.settle_some(needed, usize::MAX, context, |chunk| contenders.sift(chunk))?;
-            context.hold(table, &mut tables)
-        })?;
-        self.context.concat(tables, needed)
     }
 
     pub fn table(&mut self, plan: &Plan, needed: &Columns) -> Result<Table> {
@@ -411,71 +301,6 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    fn join(
-        &mut self,
-        kind: JoinKind,
-        (left, right): (&Plan, &Plan),
-        on: &[Expr],
-        (needed, extremes, unrolling): (&Columns, &Extremes, Option<&Unrolling>),
-        sink: Sink,
-    ) -> Result<()> {
-        let (keys, rest) = join_keys(on, &left.columns());
-        let with = |exprs: &[Expr]| needed.iter().copied().chain(exprs.iter().flat_map(Expr::columns)).collect();
-        let (read, kept): (Columns, Columns) = (with(on), with(&rest));
-        let table = self.table(right, &within(&read, right))?;
-        let gives_nothing = table.rows == 0 && matches!(kind, JoinKind::Inner | JoinKind::Semi);
-        if gives_nothing && !on.iter().any(Expr::can_fail) && !left.contains(&can_fail) {
-            return sink(Table::concat(vec![], needed).into(), &mut self.context);
-        }
-        if kind == JoinKind::Inner && keys.is_empty() && (table.rows == 1 || (on.is_empty() && table.rows > 0)) {
-            return self.product(left, &table, &read, &mut |mut frame, context| {
-                on.iter().for_each(|condition| frame.filter(condition, context));
-                sink(frame, context)
-            });
-        }
-        let join =
-            Join::new(kind, (&keys, &rest), (within(&kept, left), within(&kept, right)), table)?.for_only(extremes);
-        let mut apply = |frame, context: &mut Context| join.apply(frame, unrolling, context, sink);
-        match kind {
-            // Which right rows have no partner can be told only from all left rows together.
-            JoinKind::Full => apply(self.table(left, &within(&read, left))?.into(), &mut self.context),
-            _ => self.frames(left, &within(&read, left), &mut apply),
-        }
-    }
-
-    /// Pairs all rows with each of some others, and lists no pairs. The values of a few are constants.
-    fn product(&mut self, many: &Plan, few: &Table, needed: &Columns, sink: Sink) -> Result<()> {
-        let own = within(needed, many);
-        let others: Vec<_> = needed.difference(&own).map(|column| (*column, few.vector(*column))).collect();
-        let pair = |mut frame: Frame, row: usize, context: &mut Context, sink: Sink| {
-            for (column, values) in &others {
-                frame.extend(*column, &Expr::Literal(values.value(row), column.ty), context);
-            }
-            context.trace.constant_partners += 1;
-            sink(frame, context)
-        };
-        self.frames(many, &own, &mut |frame, context| {
-            if few.rows == 1 {
-                return pair(frame, 0, context, sink);
-            }
-            if frame.is_stored && few.rows <= context.thresholds().shrink(CONSTANT_ROWS_MAX) {
-                // Steps would run again for each copy. Without any, the terms stay as they lie, in their runs.
-                let frame = if frame.has_steps() { frame.settle(&own, context)?.into() } else { frame };
-                return (0..few.rows).try_for_each(|row| pair(frame.clone(), row, context, sink));
-            }
-            let table = frame.settle(&own, context)?;
-            if table.rows == 0 || few.rows == 2 {
-                return (0..few.rows.min(2)).try_for_each(|row| pair(table.clone().into(), row, context, sink));
-            }
-            let step = (PRODUCT_ROWS_MAX / few.rows).max(1);
-            (0..table.rows).step_by(step).try_for_each(|start| {
-                let rows = Vec::from_iter(start as u32..table.rows.min(start + step) as u32);
-                let some = if rows.len() == table.rows { table.clone() } else { table.take(&rows) };
-                sink(Frame::product(some, few.clone()), context)
-            })
-        })
-    }
-
     fn union(&mut self, inputs: &[Plan], columns: &[Column], needed: &Columns, sink: Sink) -> Result<()> {
         if inputs.is_empty() {
             return sink(Table::concat(vec![], needed).into(), &mut self.context);
@@ -489,13 +314,5 @@ impl<'a> Run<'a> {
             })?;
         }
         Ok(())
-    }
-}
-
-fn row_count(expr: &Expr, clause: &str, code: &[u8; 5]) -> Result<Option<usize>> {
-    match constant(expr)? {
-        Value::Int(..0) => Err(Error::new(Code::new(code), format!("{clause} must not be negative"))),
-        Value::Int(rows) => Ok(Some(rows as usize)),
-        _ => Ok(None),
     }
 }
