@@ -9,7 +9,7 @@ use rand::prelude::*;
 use term_executor::{Inputs, Layout, Mask, Part, RowNumbers, Terms};
 
 use crate::plans::{Drawer, PARAMETERS, TYPES, segment};
-use crate::{limits, scanned, sorted};
+use crate::{expected, limits, sorted};
 
 const SCENARIOS: usize = 5;
 
@@ -72,11 +72,12 @@ fn check(seed: u64) {
         drawer.change_rows_in_memory(&mut now);
         given.insert(in_memory.clone(), now[&in_memory].clone());
         let context = || format!("seed {seed}, {:?}\n{open}\n{}", limits.thresholds, edits.fill(open.clone()).unwrap());
-        let expected = match &afresh {
+        let ours = circuit.answer_with(&backlog, &edits, &given, limits);
+        let theirs = match &afresh {
             Ok(afresh) => afresh.answer(&edits, &now, limits).map(|(rows, _)| rows),
-            Err(_) => scanned(&open, &edits, &now),
+            Err(_) => expected(&ours, &open, &edits, &now),
         };
-        match (circuit.answer_with(&backlog, &edits, &given, limits), expected) {
+        match (ours, theirs) {
             (Ok((ours, report)), Ok(theirs)) => assert!(sorted(&ours) == sorted(&theirs), "{}\n{report}", context()),
             (Err(ours), Err(theirs)) => assert_eq!(ours.code, theirs.code, "{}", context()),
             (ours, theirs) => panic!("{:?} against {:?}: {}", ours.err(), theirs.err(), context()),

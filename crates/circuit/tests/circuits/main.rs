@@ -32,10 +32,24 @@ fn sorted(batch: &Batch) -> Vec<Vec<Value>> {
 }
 
 fn scanned(open: &Plan, edits: &Edits, leaves: &Inputs) -> Result<Batch> {
-    // A statement's error in a column that nothing reads is found when the scenario is admitted, and not by its plan.
-    match term_executor::run(&algebra::prune(edits.fill(open.clone())?), leaves, limits(Thresholds::FULL))? {
+    rows_of(&edits.fill(open.clone())?, leaves)
+}
+
+fn rows_of(plan: &Plan, leaves: &Inputs) -> Result<Batch> {
+    match term_executor::run(plan, leaves, limits(Thresholds::FULL))? {
         Outcome::Answered(answer) => Ok(answer.batch),
         Outcome::Declined(_) => panic!("the plan is too large"),
+    }
+}
+
+/// What a circuit's outcome is held to. It may lack only a statement's error in a column that nothing reads, which is raised when the
+/// scenario is admitted (`golden/failing_value_that_nothing_reads.slt`).
+fn expected<T>(ours: &Result<T>, open: &Plan, edits: &Edits, leaves: &Inputs) -> Result<Batch> {
+    match scanned(open, edits, leaves) {
+        Err(error) if !ours.as_ref().is_err_and(|own| own.code == error.code) => {
+            rows_of(&algebra::prune(edits.fill(open.clone())?), leaves)
+        }
+        whole => whole,
     }
 }
 
@@ -62,7 +76,9 @@ fn compare(seed: u64, mut drawer: Drawer, (open, mut leaves): (&Plan, Inputs), l
         let edits = drawer.edits();
         drawer.change_rows_in_memory(&mut leaves);
         let context = || format!("seed {seed}, {:?}\n{open}\n{}", limits.thresholds, edits.fill(open.clone()).unwrap());
-        match (circuit.answer(&edits, &leaves, limits), scanned(open, &edits, &leaves)) {
+        let ours = circuit.answer(&edits, &leaves, limits);
+        let theirs = expected(&ours, open, &edits, &leaves);
+        match (ours, theirs) {
             (Ok((ours, report)), Ok(theirs)) => {
                 assert!(sorted(&ours) == sorted(&theirs), "{}\n{report}", context());
                 rules.extend(report.work.into_iter().flat_map(|work| work.rules));

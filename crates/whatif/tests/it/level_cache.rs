@@ -168,6 +168,23 @@ fn terms_that_cannot_fold_are_sorted_by_what_a_scattered_change_picks() -> Resul
 }
 
 #[test]
+fn a_level_is_made_only_for_its_order_where_the_leaf_has_another() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.client.execute("SET level_cache = on")?;
+    let query = "SELECT sum(round(x * 1.7 / (id + 1), 1) + a + b + h) FROM f";
+    let finest = star.capture(query, "UPDATE f SET x")?[0];
+    // The leaf is sorted by `h`, which has the fewest values, and its cells are then too short for `b`.
+    let statement = "UPDATE f SET x = x / 2 WHERE b = 3";
+    eventually("a level has as many terms, and finds those without a sieve", || {
+        star.ask(query, statement).unwrap();
+        let told = analyzed(&mut star, statement, "SELECT * FROM c").unwrap();
+        told.contains("A cached level covers it") && told.contains("In circuits") && !told.contains("sieves")
+    });
+    assert!(cached(&mut star, "terms").contains(&finest.to_string()));
+    Ok(())
+}
+
+#[test]
 fn a_rounded_sum_of_quotients_folds_and_a_tie_is_left_to_the_rows() -> Result<()> {
     let mut star = wide(1, "wait")?;
     star.service.expect_fallbacks(&[bench::fallbacks::PLAIN_RESIDUAL]);
