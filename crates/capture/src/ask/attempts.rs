@@ -347,8 +347,8 @@ impl BoundSelect<'_> {
 
     async fn evaluate(&self, levels: &Levels<'_>, valuation: &Valuation<'_>) -> Result<Evaluated> {
         let (polynomials, settings, mut circuits) = (levels.polynomials(), &self.call.settings, None);
-        if self.care == Care::None && settings.circuits() && settings.fast_paths() && !self.is_long {
-            let wired = polynomials.wired(valuation);
+        let may_be_wired = self.care == Care::None && settings.circuits() && settings.fast_paths() && !self.is_long;
+        if may_be_wired && let Some(wired) = polynomials.wired(valuation, cost_context(self.call)) {
             let (own, left) = levels.ask_circuits(self.call, wired.level, valuation).boxed().await?;
             circuits = Some(Box::new(own));
             if let Some((plan, inputs)) = left {

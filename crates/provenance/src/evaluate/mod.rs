@@ -1,12 +1,13 @@
 //! The plan that answers a scenario from a level.
 //!
-//! As a rule that is the level's residual as it is, still open, and circuits recompute what the scenario changes. Terms without a circuit
-//! are *scanned*: the scenario is filled in, and the plan gets the form in which a scan is quickest (`scan`, `distinct`).
+//! As a rule that is the level's residual as it is, still open, and circuits recompute what the scenario changes. Terms without a circuit,
+//! and those that are too few to gain by one (`price`), are *scanned*: the scenario is filled in, and the plan gets the form in which a scan is quickest (`scan`, `distinct`).
 //!
 //! Either may test a condition on rows that the query would have kept from it. So an error about data must be confirmed by the
 //! [plain](Polynomials::plain) plan.
 
 mod distinct;
+mod price;
 mod scan;
 mod shards;
 
@@ -64,9 +65,10 @@ impl Polynomials {
         Ok(Evaluation { plan, form, ..self.wired_at(level) })
     }
 
-    /// The level whose circuits serve the scenario. The plan is the caller's to give.
-    pub fn wired(&self, valuation: &Valuation) -> Evaluation {
-        self.wired_at(self.smallest(&valuation.footprint()))
+    /// The level whose circuits serve the scenario, unless it is sooner scanned. The plan is the caller's to give.
+    pub fn wired(&self, valuation: &Valuation, context: CostContext) -> Option<Evaluation> {
+        let level = self.smallest(&valuation.footprint());
+        (!self.is_soon_scanned(level, context)).then(|| self.wired_at(level))
     }
 
     fn wired_at(&self, level: usize) -> Evaluation {

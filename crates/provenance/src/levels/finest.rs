@@ -134,6 +134,7 @@ impl<'a> Subject<'a> {
                 in_chain: true,
                 premises: vec![],
                 terms: Default::default(),
+                price: Default::default(),
                 digest: Default::default(),
             },
             unique,

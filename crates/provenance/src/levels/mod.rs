@@ -44,6 +44,9 @@ pub(crate) struct Level {
     /// It goes by the statistics of its terms, and only ever decides what an answer costs.
     #[serde(skip)]
     pub terms: Memo<u64>,
+    /// Likewise: what a scan of it costs, if that can be told.
+    #[serde(skip)]
+    pub price: Memo<Option<f64>>,
     /// Of its residual.
     #[serde(skip)]
     pub digest: Memo<[u8; 32]>,
@@ -76,6 +79,7 @@ impl Level {
             in_chain: false,
             premises,
             terms: Memo::default(),
+            price: Memo::default(),
             digest: Memo::default(),
         })
     }
@@ -93,7 +97,7 @@ impl Level {
 
 impl AsMut<Registry> for Polynomials {
     fn as_mut(&mut self) -> &mut Registry {
-        self.levels.iter_mut().for_each(|level| (level.terms, level.digest) = Default::default());
+        self.levels.iter_mut().for_each(|level| (level.terms, level.price, level.digest) = Default::default());
         &mut self.registry
     }
 }
