@@ -106,7 +106,7 @@ impl Circuit {
                 _ => None,
             };
         }
-        let rows = |work: &crate::Work| if work.changed.is_some() { work.recomputed } else { work.rows };
+        let rows = |work: &crate::Work| work.recomputed + if work.changed.is_some() { 0 } else { work.rows };
         backlog.work = backlog.terms + scene.work().iter().map(rows).sum::<u64>();
         Ok(Some(backlog))
     }

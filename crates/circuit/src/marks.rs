@@ -98,6 +98,11 @@ impl Marks {
         self.0.iter().map(|rows| rows.count).sum()
     }
 
+    /// How many strips have any.
+    pub fn strips(&self) -> usize {
+        self.0.iter().map(|rows| rows.strips.len()).sum()
+    }
+
     /// Their numbers, in order.
     pub fn rows(&self, node: &Node) -> Vec<u32> {
         let mut numbers = Vec::with_capacity(self.count());
@@ -121,7 +126,7 @@ impl Marks {
 
     /// Whether they have few neighbours among them.
     pub fn are_scattered(&self) -> bool {
-        self.count() < self.0.iter().map(|rows| rows.strips.len()).sum::<usize>() * DENSE_STRIP_ROWS_MIN
+        self.count() < self.strips() * DENSE_STRIP_ROWS_MIN
     }
 
     fn combined(&self, other: &Marks, combine: fn(&RowSet, &RowSet) -> RowSet) -> Marks {

@@ -28,6 +28,8 @@ pub const PASS_SOURCE: Source = Source::Stage(FIRST_STAGE - 1);
 pub struct Node {
     /// Open, and over earlier nodes and the leaves.
     pub plan: Plan,
+    /// The same rows, for when its input is [replaced](Now::Replaced), if that has only parts of them which are then needless.
+    pub undivided: Option<Plan>,
     pub inputs: Vec<NodeId>,
     pub columns: Vec<Column>,
     /// Its rows at the baseline, unless they are stored terms.
@@ -113,6 +115,7 @@ impl Node {
         let columns = Vec::from_iter(Columns::from_iter(plan.columns()));
         Node {
             plan,
+            undivided: None,
             inputs,
             columns,
             table: None,

@@ -61,7 +61,7 @@ impl fmt::Display for Report {
             write!(f, "Node {node}, {kind}, {rows} rows: ")?;
             match changed {
                 Some(changed) => write!(f, "{recomputed} recomputed, {changed} changed")?,
-                None => f.write_str("left to its reader")?,
+                None => write!(f, "{recomputed} recomputed, left to its reader")?,
             }
             write!(f, ", {:.2} ms", took.as_secs_f64() * 1e3)?;
             if rules.is_empty() { writeln!(f) } else { writeln!(f, " ({})", rules.iter().join(", ")) }?;

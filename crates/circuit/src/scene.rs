@@ -170,12 +170,15 @@ impl<'a> Scene<'a> {
     }
 
     fn run_whole(&mut self, node: &Node) -> Result<Now> {
-        let plan = self.whole(&node.plan, View::After)?;
+        let is_kept = |input: &&NodeId| !matches!(self.now[**input], Now::Replaced(_));
+        let kept = Vec::from_iter(node.inputs.iter().filter(is_kept));
+        self.recomputed += kept.iter().map(|input| self.nodes[**input].rows()).sum::<usize>();
+        let open = node.undivided.as_ref().filter(|_| kept.is_empty()).unwrap_or(&node.plan);
+        let plan = self.whole(open, View::After)?;
         if !node.inputs.is_empty() && !node.is_referred_to && node.rows() > self.thresholds().shrink(COMPARED_ROWS_MAX)
         {
             return Ok(Now::Replaced(plan));
         }
-        self.recomputed += node.inputs.iter().map(|input| self.nodes[*input].rows()).sum::<usize>();
         let rows = self.run(plan, View::After, Inputs::new())?;
         Ok(difference(node.base(), rows, &node.columns.iter().copied().collect()).into())
     }

@@ -23,6 +23,7 @@ use crate::values::{ascending, bits_of, index, index_bytes, look_up};
 
 /// The whole plan is run once this share of a source's rows is in touched units.
 const TOUCHED_SHARE_MAX: f64 = 0.6;
+const NEIGHBOURS: usize = 32;
 /// So many terms are worth units even if they are copied.
 const COPIED_TERMS_MIN: usize = 1 << 18;
 /// The keys of the units that are run.
@@ -58,6 +59,11 @@ pub fn marked(input: Plan, key: Column, fresh: &mut Fresh) -> Plan {
     input.join(JoinKind::Semi, scan(TOUCHED, [touched]), vec![build::same(key.into(), touched.into())])
 }
 
+/// For all units.
+pub fn unmarked(plan: &Plan) -> Plan {
+    with_input(plan, |input| input)
+}
+
 /// With what `replace` makes of the operator's input in its place.
 fn with_input(plan: &Plan, replace: impl Fn(Plan) -> Plan) -> Plan {
     let mut plan = plan.clone();
@@ -73,7 +79,7 @@ fn with_input(plan: &Plan, replace: impl Fn(Plan) -> Plan) -> Plan {
 impl Units {
     /// Also gives the node's plan and rows. Those of `restricted` have the key.
     pub fn build(restricted: Plan, within: Within, scene: &mut Scene) -> Result<(Plan, Table, Units)> {
-        let (plan, Within { key, passes }) = (with_input(&restricted, |input| input), within);
+        let (plan, Within { key, passes }) = (unmarked(&restricted), within);
         let (table, name) = (scene.baseline_of(&plan)?, Columns::from([key]));
         let mut all = vec![table.project(&name)];
         for pass in &passes {
@@ -111,7 +117,9 @@ impl Units {
             let (altered, from) = (Altered::of(pass, &read, scene)?, &scene.nodes[pass.from]);
             let marks = pass.marks(&altered, TOUCHED_SHARE_MAX, scene)?;
             let has_many = has_many_terms(from, scene.thresholds());
-            if has_many && marks.count() == from.rows() {
+            // A unit's rows are neighbours, so those that share a strip with a marked one are mostly run too.
+            let near = marks.count().max(marks.strips() * scene.thresholds().shrink(NEIGHBOURS));
+            if has_many && near as f64 > from.rows() as f64 * TOUCHED_SHARE_MAX {
                 return Ok(None);
             }
             let (links, own) = (pass.links(), link.as_ref().map(|link| link.partners_of(&marks)));
@@ -182,10 +190,8 @@ impl Units {
         }
         new.extend(rest);
         let (mut change, others) = (Change::none(node.base()), now.take(&new));
-        change.compare(
-            &kept,
-            node.columns.iter().filter(|_| !kept.is_empty()).map(|it| (*it, now.vector_at(*it, &places))),
-        );
+        let compared = node.columns.iter().filter(|column| !kept.is_empty() && **column != self.key);
+        change.compare(&kept, compared.map(|column| (*column, now.vector_at(*column, &places))));
         let (gone, new) = unmatched(&node.base().take(&old), &others, &node.columns.iter().copied().collect());
         (change.gone, change.tail) = (lanes::take(&old, &gone, 0).to_vec(), others.take(&new));
         change

@@ -21,7 +21,7 @@ use crate::scene::{Scene, View};
 use crate::shared::{SharedPart, scanned_part, without_copies};
 use crate::tables::{columns_of, tidied};
 use crate::totals::or_zero;
-use crate::units::{Units, Within, has_many_terms, marked};
+use crate::units::{Units, Within, has_many_terms, marked, unmarked};
 use crate::window::Partitions;
 
 /// So many terms are copied into one table, since each segment adds to the fixed cost of every run.
@@ -326,6 +326,7 @@ impl Wirer<'_> {
         }
         // What is kept is each unit's part of each group.
         let parts = Vec::from_iter(aggregates.iter().map(|(column, own)| (self.fresh.column(column.ty), own.clone())));
+        let all = unmarked(&input.plan);
         let by_unit = input.plan.aggregate([keys, &[unit]].concat(), parts.clone());
         let columns = by_unit.columns();
         let id = self.kept(Stream { plan: by_unit, ..input }, &columns, &columns.iter().copied().collect())?;
@@ -339,7 +340,10 @@ impl Wirer<'_> {
         let or_zero = |stream: Stream, (column, sum): (Column, Column)| {
             Ok(stream.then(Step { operator: Plan::unit().extend(column, or_zero(sum.into())?), probe: None }))
         };
-        counts.into_iter().try_fold(self.aggregate(self.stream_of(id), keys, &merges)?, or_zero)
+        let merged = self.aggregate(self.stream_of(id), keys, &merges)?;
+        let undivided = merges.iter().zip(aggregates).map(|((column, _), (_, own))| (*column, own.clone()));
+        self.nodes[merged.passes[0].from].undivided = Some(all.aggregate(keys.to_vec(), undivided.collect()));
+        counts.into_iter().try_fold(merged, or_zero)
     }
 
     /// The one pass of a stream that reads stored terms, and one of these keys by which those lie in runs. Ranks, of which mostly a few
