@@ -3,12 +3,15 @@
 use algebra::SortKey;
 use exact::{Columns, Result};
 use term_executor::Inputs;
-use term_executor::factored::Table;
+use term_executor::factored::{RowSet, Table};
 
 use crate::change::{Change, difference};
 use crate::node::{Node, NodeId, source_of};
 use crate::scene::{Scene, View, computed};
 use crate::values::ascending;
+
+/// More than one row in so many are read where they lie, and so mostly only in the leading key.
+const GATHERED_ONE_IN: usize = 8;
 
 pub struct First {
     input: NodeId,
@@ -29,7 +32,11 @@ impl First {
         let is_same = |row: &u32| below.rows.binary_search(row).is_err() && below.gone.binary_search(row).is_err();
         let same = self.order.iter().copied().filter(is_same).take(self.count);
         let rows = ascending(same.chain(below.rows.iter().copied()).collect(), self.order.len());
-        let mut frames = vec![scene.some_rows(self.input, View::After, &rows, &columns).into()];
+        let mut frames = vec![if rows.len() * GATHERED_ONE_IN > self.order.len() {
+            scene.frame(self.input, 0, View::After, &columns)?.only(RowSet::of_numbers(&rows, 0))
+        } else {
+            scene.some_rows(self.input, View::After, &rows, &columns).into()
+        }];
         frames.extend((below.tail.rows > 0).then(|| scene.tail(self.input, &columns).into()));
         scene.recomputed += rows.len() + below.tail.rows;
         let contenders = Inputs::from([(source_of(self.input), computed(frames, &node.columns))]);

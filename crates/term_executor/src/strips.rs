@@ -109,8 +109,13 @@ impl RowSet {
 
     /// Whether it lacks no row between its first and its last.
     pub fn is_one_range(&self) -> bool {
+        self.span().len() == self.count
+    }
+
+    /// From its first row to its last.
+    fn span(&self) -> Range<usize> {
         let ends = self.strips.first().zip(self.strips.last());
-        ends.is_none_or(|(first, last)| last.span().end - first.span().start == self.count)
+        ends.map_or(0..0, |(first, last)| first.span().start..last.span().end)
     }
 
     /// How many ranges it would have if none went from one strip to the next.
@@ -184,6 +189,9 @@ impl RowSet {
     pub fn and(&self, other: &RowSet) -> RowSet {
         if other.strips.len() < self.strips.len() {
             return other.and(self);
+        }
+        if other.is_one_range() && other.span().start <= self.span().start && self.span().end <= other.span().end {
+            return self.clone();
         }
         let mut others = &other.strips[..];
         let both = |strip: &Strip| {

@@ -47,13 +47,15 @@ fn sums(digits: &Digits, ends: &[u32]) -> Option<Digits> {
         return None;
     }
     if ends.len() * SHORT_RUN_ROWS > values.len() {
+        // The closures own their totals, which would otherwise go through memory for each row.
         let mut total = 0;
-        let totals = Vec::from_iter(values.iter().map(|value| {
+        let totals = Vec::from_iter(values.iter().map(move |value| {
             total += value;
             total
         }));
-        let mut before = 0;
-        let sum = |end: &u32| totals[*end as usize - 1] - std::mem::replace(&mut before, totals[*end as usize - 1]);
+        let (totals, mut before) = (&totals[..], 0);
+        let sum =
+            move |end: &u32| totals[*end as usize - 1] - std::mem::replace(&mut before, totals[*end as usize - 1]);
         return Some(Digits::from_narrow(Vec::from_iter(ends.iter().map(sum)).into()));
     }
     let mut sums = vec![0; ends.len()];

@@ -9,7 +9,7 @@ mod limit;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use algebra::{JoinKind, Pairing, Plan, Source, join_keys};
+use algebra::{Pairing, Plan, Source, join_keys};
 
 use exact::{Code, Column, Error, Expr, Result, Value, Vector};
 
