@@ -10,7 +10,7 @@ use algebra::{Plan, prune};
 use arrow::buffer::ScalarBuffer;
 use exact::{Columns, Expr, Result};
 use term_executor::Inputs;
-use term_executor::factored::{Reached, RowSet, Table};
+use term_executor::factored::{Glut, Reached, RowSet, Table};
 
 use crate::altered::{Altered, Cause};
 use crate::node::{Node, Part};
@@ -65,14 +65,17 @@ impl Marks {
 
     /// To run them, in rows of a run of all.
     pub fn cost(&self, node: &Node) -> f64 {
-        let (strip_cost, gap_cost) =
-            if node.rows() <= CACHED_ROWS_MAX { (CACHED_STRIP_COST, 0) } else { (STRIP_COST, GAP_COST) };
+        let (glut, gap_cost) = (Marks::glut(node, 1.0), if node.rows() <= CACHED_ROWS_MAX { 0 } else { GAP_COST });
         let of_part = |(_, rows): (usize, &RowSet)| {
             let gaps = rows.strips.windows(2).filter(|pair| pair[1].start - pair[0].start > NEAR_ROWS_MAX).count();
-            let partial = rows.strips.iter().filter(|strip| strip.mask != u32::MAX).count();
-            rows.count + partial * strip_cost + gaps * gap_cost
+            glut.weight(rows) + gaps * gap_cost
         };
         self.parts().map(of_part).sum::<usize>() as f64
+    }
+
+    /// So many of a node's rows that a kernel would take over this share of its time for all.
+    pub fn glut(node: &Node, share: f64) -> Glut {
+        Glut { share, strip_rows: if node.rows() <= CACHED_ROWS_MAX { CACHED_STRIP_COST } else { STRIP_COST } }
     }
 
     /// From numbers that ascend.
@@ -98,11 +101,6 @@ impl Marks {
         self.0.iter().map(|rows| rows.count).sum()
     }
 
-    /// How many strips have any.
-    pub fn strips(&self) -> usize {
-        self.0.iter().map(|rows| rows.strips.len()).sum()
-    }
-
     /// Their numbers, in order.
     pub fn rows(&self, node: &Node) -> Vec<u32> {
         let mut numbers = Vec::with_capacity(self.count());
@@ -126,7 +124,7 @@ impl Marks {
 
     /// Whether they have few neighbours among them.
     pub fn are_scattered(&self) -> bool {
-        self.count() < self.strips() * DENSE_STRIP_ROWS_MIN
+        self.count() < self.0.iter().map(|rows| rows.strips.len()).sum::<usize>() * DENSE_STRIP_ROWS_MIN
     }
 
     fn combined(&self, other: &Marks, combine: fn(&RowSet, &RowSet) -> RowSet) -> Marks {
@@ -162,10 +160,10 @@ impl Pass {
         scene.change(self.from).is_some_and(|change| change.tail.rows > 0)
     }
 
-    /// With those that are gone. All, once they prove to be more than this share.
-    pub fn marks(&self, altered: &Altered, share_max: f64, scene: &mut Scene) -> Result<Marks> {
+    /// With those that are gone. All, once they prove to be a glut.
+    pub fn marks(&self, altered: &Altered, glut: Glut, scene: &mut Scene) -> Result<Marks> {
         let from = &scene.nodes[self.from];
-        let rows_max = from.rows() as f64 * share_max;
+        let rows_max = from.rows() as f64 * glut.share;
         let is_unsearched = |cause: &Cause| match cause {
             Cause::Unknown | Cause::Holds(_, Expr::Literal(exact::Value::Bool(true), _)) => true,
             Cause::Source => scene.change(self.from).is_some_and(|it| it.rows.len() as f64 > rows_max),
@@ -178,7 +176,7 @@ impl Pass {
         let mut marks = self.gone(scene);
         for cause in &altered.causes {
             let own = match cause {
-                Cause::Holds(at, condition) => self.where_holds(*at, condition, scene),
+                Cause::Holds(at, condition) => self.where_holds(*at, condition, glut, scene),
                 Cause::Partner(at) => self.with_changed_partner(*at, altered, scene),
                 _ => {
                     let read = self.read_from(0, &altered.wanted);
@@ -190,7 +188,7 @@ impl Pass {
                 Err(error) if error.code.may_depend_on_rows() => return Ok(Marks::all(from)),
                 own => marks.or(&own?),
             };
-            if marks.count() as f64 > rows_max {
+            if marks.0.iter().map(|rows| glut.weight(rows)).sum::<usize>() as f64 > rows_max {
                 return Ok(Marks::all(from));
             }
         }
@@ -206,20 +204,20 @@ impl Pass {
         })
     }
 
-    pub fn where_holds(&self, at: usize, condition: &Expr, scene: &mut Scene) -> Result<Marks> {
+    pub fn where_holds(&self, at: usize, condition: &Expr, glut: Glut, scene: &mut Scene) -> Result<Marks> {
         let links = self.links();
         let way = Way { view: View::Before, links: &links[..at], numbering: None };
         let rows = self.slice(at, condition.columns(), way, scene)?;
-        self.reached(rows.filter(vec![condition.clone()]), way, Inputs::new(), scene)
+        self.reached(rows.filter(vec![condition.clone()]), way, (Inputs::new(), glut), scene)
     }
 
     /// The rows of the source that give the plan any row.
-    pub fn reached(&self, plan: Plan, way: Way, given: Inputs, scene: &mut Scene) -> Result<Marks> {
+    pub fn reached(&self, plan: Plan, way: Way, (given, glut): (Inputs, Glut), scene: &mut Scene) -> Result<Marks> {
         let from = &scene.nodes[self.from];
         let plan = prune(plan.keep(vec![from.number]));
         let inputs = self.inputs(&plan, Picked::Marked(&Marks::all(from)), way, given, scene)?;
         let (mut marks, mut numbers) = (Marks::none(from), vec![]);
-        for reached in scene.runner.reached(&plan, &inputs, from.number)? {
+        for reached in scene.runner.reached(&plan, &inputs, from.number, glut)? {
             match reached {
                 Reached::Numbered(own) => numbers.extend_from_slice(&own),
                 Reached::Among(first, rows) => {

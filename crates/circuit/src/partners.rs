@@ -12,7 +12,7 @@ use algebra::build::{conjuncts, is_true, not, same};
 use algebra::{JoinKind, Plan, with_parameters};
 use exact::{Column, Columns, Expr, Function, Result, Type, Value};
 use term_executor::Inputs;
-use term_executor::factored::Table;
+use term_executor::factored::{Glut, Table};
 
 use crate::altered::Altered;
 use crate::marks::Marks;
@@ -170,11 +170,11 @@ impl Pass {
             let left = self.slice(at, on.iter().flat_map(Expr::columns).collect(), way, scene)?;
             let plan = left.join(JoinKind::Semi, scan(source.clone(), columns.iter().copied()), on);
             let given = Inputs::from([(source, computed(vec![rows.into()], &columns))]);
-            marks = marks.or(&self.reached(plan, way, given, scene)?);
+            marks = marks.or(&self.reached(plan, way, (given, Glut::NEVER), scene)?);
             scene.note(Rule::JoinedPartners);
         }
         if !tests.is_empty() {
-            marks = marks.or(&self.where_holds(at, &Expr::any(tests).simplify()?, scene)?);
+            marks = marks.or(&self.where_holds(at, &Expr::any(tests).simplify()?, Glut::NEVER, scene)?);
             scene.note(Rule::SpelledPartners);
         }
         Ok(marks)

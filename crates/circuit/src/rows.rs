@@ -7,7 +7,7 @@
 use exact::{Column, Columns, Result, lanes};
 use keys::integers::Integers;
 use term_executor::Inputs;
-use term_executor::factored::Table;
+use term_executor::factored::{Glut, Table};
 
 use crate::altered::Altered;
 use crate::change::Change;
@@ -105,7 +105,7 @@ impl Rows {
                 }
                 None => {}
             }
-            let marks = pass.marks(&altered, MARKED_SHARE_MAX, scene)?;
+            let marks = pass.marks(&altered, Glut { share: MARKED_SHARE_MAX, strip_rows: 0 }, scene)?;
             if marks.count() > 0 {
                 tails.push(branch.patch(&mut change, &marks, &altered, &own, scene)?);
             }

@@ -8,7 +8,7 @@ use exact::{Column, Columns, Result, lanes};
 use keys::index::Index;
 use keys::ranks::ABSENT;
 use term_executor::Inputs;
-use term_executor::factored::Table;
+use term_executor::factored::{Glut, Table};
 
 use crate::altered::Altered;
 use crate::change::{Change, unmatched};
@@ -23,7 +23,8 @@ use crate::values::{ascending, bits_of, index, index_bytes, look_up};
 
 /// The whole plan is run once this share of a source's rows is in touched units.
 const TOUCHED_SHARE_MAX: f64 = 0.6;
-const NEIGHBOURS: usize = 32;
+/// A unit's rows lie together, so about this many are run for a strip in which only some are marked.
+const NEIGHBOURS: usize = 24;
 /// So many terms are worth units even if they are copied.
 const COPIED_TERMS_MIN: usize = 1 << 18;
 /// The keys of the units that are run.
@@ -115,11 +116,10 @@ impl Units {
         let (mut units, mut found, mut runs) = (vec![], vec![], vec![]);
         for (pass, link) in &self.passes {
             let (altered, from) = (Altered::of(pass, &read, scene)?, &scene.nodes[pass.from]);
-            let marks = pass.marks(&altered, TOUCHED_SHARE_MAX, scene)?;
             let has_many = has_many_terms(from, scene.thresholds());
-            // A unit's rows are neighbours, so those that share a strip with a marked one are mostly run too.
-            let near = marks.count().max(marks.strips() * scene.thresholds().shrink(NEIGHBOURS));
-            if has_many && near as f64 > from.rows() as f64 * TOUCHED_SHARE_MAX {
+            let strip_rows = if has_many { scene.thresholds().shrink(NEIGHBOURS) - 1 } else { 0 };
+            let marks = pass.marks(&altered, Glut { share: TOUCHED_SHARE_MAX, strip_rows }, scene)?;
+            if has_many && marks.count() == from.rows() {
                 return Ok(None);
             }
             let (links, own) = (pass.links(), link.as_ref().map(|link| link.partners_of(&marks)));

@@ -2,12 +2,12 @@
 
 use algebra::{Plan, SortKey};
 use arrow::buffer::ScalarBuffer;
-use exact::{Column, Columns, Result, Type};
+use exact::{Column, Columns, Expr, Result, Type};
 
 pub use crate::aggregate::COMPILED_ROWS_MIN;
 use crate::context::Context;
 use crate::frame::{ByRow, Scan};
-pub use crate::frame::{Codes, Frame};
+pub use crate::frame::{Codes, Frame, Glut};
 use crate::run::{Run, Sink};
 pub use crate::runs::Runs;
 pub use crate::segment::StoredColumn;
@@ -40,9 +40,10 @@ impl Runner {
         Runner { limits, trace: Trace::default() }
     }
 
-    fn run(&mut self, plan: &Plan, inputs: &Inputs, needed: &Columns, sink: Sink) -> Result<()> {
-        let mut run = Run::of(plan, inputs, self.limits);
-        let outcome = run.frames(plan, needed, sink);
+    /// Runs a part of a plan, with fresh columns that the whole lacks.
+    fn run(&mut self, (whole, part): (&Plan, &Plan), inputs: &Inputs, needed: &Columns, sink: Sink) -> Result<()> {
+        let mut run = Run::of(whole, inputs, self.limits);
+        let outcome = run.frames(part, needed, sink);
         self.trace.add(run.context.trace);
         outcome
     }
@@ -50,20 +51,26 @@ impl Runner {
     /// The plan's rows, in the parts in which they are made. There is at least one.
     pub fn tables(&mut self, plan: &Plan, inputs: &Inputs) -> Result<Vec<Table>> {
         let (needed, mut tables) = (Columns::from_iter(plan.columns()), vec![]);
-        self.run(plan, inputs, &needed, &mut |frame, context| {
+        self.run((plan, plan), inputs, &needed, &mut |frame, context| {
             frame.settle(&needed, context).and_then(|table| context.hold(table, &mut tables))
         })?;
         Ok(tables)
     }
 
     /// The rows of the plan's source that give it any row, where its only column is that source's numbers.
-    pub fn reached(&mut self, plan: &Plan, inputs: &Inputs, numbers: Column) -> Result<Vec<Reached>> {
+    pub fn reached(&mut self, plan: &Plan, inputs: &Inputs, numbers: Column, glut: Glut) -> Result<Vec<Reached>> {
         let (needed, mut all) = (Columns::from([numbers]), vec![]);
-        self.run(plan, inputs, &needed, &mut |frame, context| {
+        let (input, conditions) = last_filter(plan);
+        let read = conditions.iter().flat_map(Expr::columns).chain([numbers]).collect();
+        self.run((plan, input), inputs, &read, &mut |mut frame, context| {
             let first = match frame.by_row(numbers) {
                 Some(ByRow::Stored(stored)) => Some(stored.values.range().0 as u32),
                 _ => None,
             };
+            match first {
+                Some(first) => frame.search(conditions, (numbers, first), glut, context),
+                None => conditions.iter().for_each(|condition| frame.filter(condition, context)),
+            }
             let thresholds = context.thresholds();
             let mut mostly_pass = || {
                 let share = Scan::new(frame.clone(), thresholds).sampled_share(context);
@@ -90,6 +97,15 @@ impl Runner {
     /// Some columns of a frame that has no steps, in the order of its rows.
     pub fn settled(&self, frame: Frame, columns: &Columns) -> Result<Table> {
         frame.settle(columns, &mut Context::new(&Plan::unit(), self.limits))
+    }
+}
+
+/// What lies below the filter that a plan ends in, and its conditions. Without one, the plan and none.
+fn last_filter(plan: &Plan) -> (&Plan, &[Expr]) {
+    match plan {
+        Plan::Keep { input, .. } => last_filter(input),
+        Plan::Filter { input, conditions } => (input, conditions),
+        _ => (plan, &[]),
     }
 }
 

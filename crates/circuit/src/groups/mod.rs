@@ -22,7 +22,7 @@ use arrow::buffer::BooleanBuffer;
 use exact::{Aggregate, Column, Columns, Error, Fold, Result, Value, Vector, lanes};
 use keys::index::Index;
 use keys::integers::Integers;
-use term_executor::factored::{COMPILED_ROWS_MIN, Table};
+use term_executor::factored::{COMPILED_ROWS_MIN, Glut, Table};
 
 pub use self::numbering::Numbering;
 use self::partials::Partials;
@@ -48,6 +48,8 @@ const COMPILING_COST: usize = 1 << 15;
 const TOUCHED_ROW_COST: f64 = 1.6;
 /// Where slices may tell what they were, so many rows are marked before all are.
 const SLICED_SHARE_MAX: f64 = 0.8;
+/// With so many rows to a group, to read them is most of the work, and scattered ones cost more.
+const KERNEL_GROUP_ROWS_MIN: usize = 64;
 /// A patch that may lose an extreme is taken to cost so much more.
 const EXTREME_COST: f64 = 2.0;
 /// Whether the touched groups are too large is first tried on one marked row in so many.
@@ -217,7 +219,10 @@ impl Groups {
                 fan_out,
             };
             let share_max = if slices.is_some() { SLICED_SHARE_MAX } else { 1.0 / TOUCHED_ROW_COST };
-            run.marks = pass.marks(&run.altered, share_max / run.share(scene), scene)?;
+            let (from, share) = (&scene.nodes[pass.from], share_max / run.share(scene));
+            let is_for_kernel = fan_out == 1.0 && self.table.rows * KERNEL_GROUP_ROWS_MIN <= from.rows();
+            let glut = if is_for_kernel { Marks::glut(from, share) } else { Glut { share, strip_rows: 0 } };
+            run.marks = pass.marks(&run.altered, glut, scene)?;
             if only.is_none() && run.marks.count() < scene.nodes[pass.from].rows() {
                 run.sliced = slices.as_ref().and_then(|slices| Some((slices, slices.of(&run.marks)?)));
             }

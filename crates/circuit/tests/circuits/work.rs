@@ -1,7 +1,7 @@
 //! How little a circuit computes.
 
 use algebra::{Edit, Edits, Fresh, JoinKind, Plan, SortKey, Source, Thresholds, Vary, Window};
-use circuit::Circuit;
+use circuit::{Circuit, Report};
 use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, WindowCall, WindowFunction};
 use term_executor::{Inputs, Layout, Part};
 
@@ -45,11 +45,15 @@ fn recomputed(table_number: usize, edit: Edit) -> u64 {
 }
 
 fn recomputed_by(open: &Plan, leaves: &Inputs, table_number: usize, edit: Edit) -> u64 {
-    let (edits, limits) =
-        (Edits { statements: vec![(table_number, edit)], ..Edits::default() }, limits(Thresholds::FULL));
+    let report = report_of(open, leaves, (table_number, edit), Thresholds::FULL);
+    report.work.iter().filter(|work| work.node < report.nodes).map(|work| work.recomputed).sum()
+}
+
+fn report_of(open: &Plan, leaves: &Inputs, statement: (usize, Edit), thresholds: Thresholds) -> Report {
+    let (edits, limits) = (Edits { statements: vec![statement], ..Edits::default() }, limits(thresholds));
     let (rows, report) = Circuit::build(open, &[], leaves, limits).unwrap().answer(&edits, leaves, limits).unwrap();
     assert_eq!(sorted(&rows), sorted(&scanned(open, &edits, leaves).unwrap()));
-    report.work.iter().filter(|work| work.node < report.nodes).map(|work| work.recomputed).sum()
+    report
 }
 
 fn of_row(id: i64) -> Expr {
@@ -92,6 +96,33 @@ fn ranked(rows: Plan, key: Column, fresh: &mut Fresh) -> (Plan, Column) {
     let rank = fresh.column(Type::Int8);
     let calls = vec![(rank, WindowCall::new(WindowFunction::Rank, vec![], Type::Int8))];
     (rows.window(Window { order: vec![SortKey::ascending(key)], calls, ..Window::default() }), rank)
+}
+
+#[test]
+fn a_change_to_all_units_is_not_searched_and_counts_their_terms() {
+    const ROWS: i64 = 132_000;
+    let (mut leaves, mut fresh) = (Inputs::new(), Fresh::default());
+    let calls = table(0, ROWS, CUSTOMERS, &mut leaves, &mut fresh);
+    let (call_has, place) = (calls.columns(), fresh.column(Type::Int8));
+    let window = Window {
+        partition: vec![call_has[1]],
+        order: vec![SortKey::ascending(call_has[0])],
+        calls: vec![(place, WindowCall::new(WindowFunction::Rank, vec![], Type::Int8))],
+        ..Window::default()
+    };
+    // So that they are worth units.
+    let thresholds = Thresholds::shrunk_by(2);
+    let value = call(Function::Multiply, [place.into(), call_has[6].into()]);
+    let open = algebra::prune(total(calls.window(window), value, &mut fresh));
+    let condition = call(Function::Less, [call(Function::Modulo, [positions()[0].into(), int(8)]), int(3)]);
+    let twice = call(Function::Add, [positions()[6].into(), positions()[6].into()]);
+    let edit = |condition| (0, Edit::Update { set: vec![(6, twice.clone())], condition });
+
+    let few = report_of(&open, &leaves, edit(of_row(77)), thresholds);
+    assert!(few.work.iter().any(|work| work.kind == "by units" && work.recomputed < 100), "{few}");
+    let many = report_of(&open, &leaves, edit(condition), thresholds);
+    let recomputed: u64 = many.work.iter().map(|work| work.recomputed).sum();
+    assert!(many.trace.sieves == 0 && recomputed >= ROWS as u64, "{many}{}", many.trace);
 }
 
 #[test]

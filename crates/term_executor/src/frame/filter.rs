@@ -162,7 +162,7 @@ impl Frame {
     }
 
     /// Of the rows that are left, of which there are some.
-    fn sampled_strips(&self) -> Vec<Strip> {
+    pub(super) fn sampled_strips(&self) -> Vec<Strip> {
         let count = self.kept.as_ref().map_or(self.rows.div_ceil(STRIP_ROWS), |kept| kept.strips.len());
         let places = (0..count).step_by(count.div_ceil(SAMPLED_STRIPS));
         match &self.kept {
@@ -241,7 +241,7 @@ impl Frame {
 
     /// Leaves large dimensions only the rows that are still used.
     fn cut_dimensions(&mut self, context: &Context) {
-        let Some(rows) = self.kept.clone() else { return };
+        let Some(rows) = self.kept.clone().filter(|_| !self.is_spent) else { return };
         for (codes, table) in &mut self.dimensions {
             if codes.runs().map_or(0, Runs::count).max(table.rows) >= context.thresholds().shrink(CUT_ROWS_MIN)
                 && let Some((runs, used)) = codes.cut((&rows, self.rows), table.rows)

@@ -15,6 +15,7 @@ mod kernel;
 mod partitions;
 mod ranges;
 mod scan;
+mod search;
 
 use std::sync::Arc;
 
@@ -35,6 +36,7 @@ pub use grains::CELL_ROWS_MIN;
 pub use partitions::KeyRanges;
 use partitions::{Grouping, Windowing};
 pub use scan::Scan;
+pub use search::Glut;
 
 /// The longest expression that is deferred.
 const DEFERRED_PARTS_MAX: usize = 24;
@@ -55,6 +57,8 @@ pub struct Frame {
     copies: usize,
     /// Whether its rows are a segment's terms.
     pub is_stored: bool,
+    /// Whether nothing will read its dimensions after the next filter, so that they are not worth cutting down.
+    is_spent: bool,
     /// What it keeps of a segment that was read from disk for it alone.
     pub loaded_bytes: usize,
     /// A column, and the most rows that have one value in it.
@@ -139,6 +143,7 @@ impl Frame {
             cuts: None,
             copies: 1,
             is_stored: false,
+            is_spent: false,
             loaded_bytes: 0,
             seldom_alike: None,
             plain: vec![],
