@@ -87,6 +87,24 @@ fn a_small_change_reads_few_terms_and_tells_where_the_time_went() -> Result<()> 
 }
 
 #[test]
+fn a_short_sum_is_scanned_unless_its_shape_makes_that_dear() -> Result<()> {
+    let mut star = Star::on(1)?;
+    star.client.execute("RESET long_scan_terms")?;
+    star.capture(CHARGES, "UPDATE f SET x")?;
+    let told = star.ask(CHARGES, ONE_ROW)?;
+    assert!(told.contains("Read directly") && !told.contains("Not wired"), "{told}");
+    for query in [
+        "SELECT sum(place * h) FROM (SELECT h, rank() OVER (ORDER BY x, id) place FROM f) t",
+        "SELECT sum(round(x * w / (id + 1), 2)) FROM f JOIN tags ON tags.b = f.b AND tag = 0 AND x >= least",
+        "SELECT max(md5((x + id)::text)) FROM f",
+    ] {
+        star.capture(query, "UPDATE f SET x")?;
+        comes_to_be_wired(&mut star, query, ONE_ROW);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_select_reads_sharded_rows_beside_their_circuits() -> Result<()> {
     let mut star = Star::without_hedges(3, "")?;
     star.capture(BILLS, "UPDATE f SET x")?;
@@ -272,7 +290,7 @@ fn statements_that_ask_one_scenario_at_once_share_its_rows() -> Result<()> {
             for (x, fold) in values.into_iter().zip(["sum", "max", "min"]) {
                 let mut client = crate::governing::connect(&star.service, 0);
                 scope.spawn(move || {
-                    client.execute("SET level_cache = off").unwrap();
+                    client.execute("SET level_cache = off; SET long_scan_terms = 5000").unwrap();
                     let [answer, rerun] = [String::new(), format!("WITH c AS ({BILLS})")].map(|with| {
                         client.execute(&format!("WHAT IF ({}) {with} SELECT {fold}(bill) FROM c", statement(x)))
                     });
