@@ -320,13 +320,13 @@ impl BoundSelect<'_> {
         }
         let (plan, inputs) = compose(self.plan, self.tables, parts)?;
         let answered = self.answer(plan, inputs, methods, is_plain).await;
-        let wants = answered.iter().flat_map(|it| &it.methods).filter_map(|method| match method {
-            Method::Terms { evaluation, circuits, .. } => Some(
-                circuits.as_ref().and_then(|it| it.want(evaluation.terms, cost_context(self.call))).unwrap_or_default(),
-            ),
+        let readings = answered.iter().flat_map(|it| &it.methods).filter_map(|method| match method {
+            Method::Terms { evaluation, circuits, .. } => Some((evaluation.terms, circuits.as_deref())),
             Method::Rerun(_) => None,
         });
-        wanted.extend(all_levels.iter_mut().zip(wants).filter_map(|(levels, want)| levels.wanted(want)));
+        wanted.extend(
+            all_levels.iter_mut().zip(readings).filter_map(|(own, (terms, circuits))| own.wanted(terms, circuits)),
+        );
         Ok((answered, is_plain))
     }
 

@@ -36,6 +36,7 @@ pub(crate) fn make_ahead(call: &Call, name: &str) {
                 want: Want::Nothing,
                 is_booked: true,
                 gives_way: false,
+                replaces_a_scan: false,
             };
             if !order.is_refused() && cache.get::<CachedLevel>(&key).is_none() {
                 order.chore().begin().cancelled().await;

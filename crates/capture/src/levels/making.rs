@@ -41,6 +41,8 @@ pub(super) struct Order {
     pub is_booked: bool,
     /// Whether a booked one is also given up if many are in line.
     pub gives_way: bool,
+    /// Whether its scenario has read most of the level at hand. Then the new one is quicker even without circuits, and serves at once.
+    pub replaces_a_scan: bool,
 }
 
 impl Order {
@@ -161,7 +163,7 @@ impl Order {
         if sends_too_much || bytes > cache.value_bytes_max() {
             return Ok(None);
         }
-        if effort == Effort::Make {
+        if effort == Effort::Make && !self.replaces_a_scan {
             // Without its circuits, it could be slower than the level that it replaces.
             prepare(dataflow, found, &polynomials, &|id| sink.input(id)).await?;
         }

@@ -49,8 +49,18 @@ impl Renewal {
             found.entry.origin().is_some_and(|origin| origin.is_incremental() && origin.over_tables == self.definition);
         if manifest != self.manifest && found.entry.id == self.id && has_same_plans {
             let key = key_of(manifest, &live, context);
-            let order =
-                Order { dataflow, found, manifest, key, live, context, want, is_booked: true, gives_way: false };
+            let order = Order {
+                dataflow,
+                found,
+                manifest,
+                key,
+                live,
+                context,
+                want,
+                is_booked: true,
+                gives_way: false,
+                replaces_a_scan: false,
+            };
             if !order.is_fleeting() {
                 order.chore().begin();
             }
