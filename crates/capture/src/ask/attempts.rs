@@ -325,7 +325,10 @@ impl BoundSelect<'_> {
             Method::Rerun(_) => None,
         });
         wanted.extend(
-            all_levels.iter_mut().zip(readings).filter_map(|(own, (terms, circuits))| own.wanted(terms, circuits)),
+            all_levels
+                .iter_mut()
+                .zip(readings)
+                .filter_map(|(own, (terms, circuits))| own.wanted_after(terms, circuits)),
         );
         Ok((answered, is_plain))
     }

@@ -205,14 +205,20 @@ impl Levels<'_> {
         cached.cloned().unwrap_or_else(|| self.capture.polynomials.input(self.found, id))
     }
 
-    /// The making of the scenario's own level, if it lacks that. It has read a level of so many `terms`, perhaps by `circuits`.
-    pub fn wanted(&mut self, terms: u64, circuits: Option<&Circuits>) -> Option<Wanted> {
-        let order = *self.pending.take()?;
+    /// The making of the scenario's own level, if it lacks that. `want` is what that could do for it.
+    pub fn wanted(&mut self, want: Want) -> Option<Wanted> {
+        let order = Order { want, ..*self.pending.take()? };
+        (!order.is_refused()).then(|| order.chore().wanted())
+    }
+
+    /// The same once it has read a level of so many `terms`, perhaps by `circuits`.
+    pub fn wanted_after(&mut self, terms: u64, circuits: Option<&Circuits>) -> Option<Wanted> {
+        let order = self.pending.as_mut()?;
         let want = circuits.and_then(|it| it.want(terms, order.context)).unwrap_or_default();
         let stages = circuits.and_then(|it| it.stages.as_deref().ok());
         let read = stages.map_or(terms, |stages| stages.iter().map(|stage| stage.tally().rows_read()).sum());
-        let order = Order { want, replaces_a_scan: read * 2 > terms, ..order };
-        (!order.is_refused()).then(|| order.chore().wanted())
+        order.replaces_a_scan = read * 2 > terms;
+        self.wanted(want)
     }
 
     pub fn standing(&self) -> Standing {
