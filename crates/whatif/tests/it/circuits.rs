@@ -95,7 +95,7 @@ fn a_short_sum_is_scanned_unless_its_shape_makes_that_dear() -> Result<()> {
     assert!(told.contains("Read directly") && !told.contains("Not wired"), "{told}");
     for query in [
         "SELECT sum(place * h) FROM (SELECT h, rank() OVER (ORDER BY x, id) place FROM f) t",
-        "SELECT sum(round(x * w / (id + 1), 2)) FROM f JOIN tags ON tags.b = f.b AND tag = 0 AND x >= least",
+        "SELECT sum(round(x * w / (id + 1), 2)) FROM f JOIN tags USING (b)",
         "SELECT max(md5((x + id)::text)) FROM f",
     ] {
         star.capture(query, "UPDATE f SET x")?;

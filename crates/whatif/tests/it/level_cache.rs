@@ -174,7 +174,7 @@ fn a_level_is_made_only_for_its_order_where_the_leaf_has_another() -> Result<()>
     let query = "SELECT sum(round(x * 1.7 / (id + 1), 1) + a + b + h) FROM f";
     let finest = star.capture(query, "UPDATE f SET x")?[0];
     // The leaf is sorted by `h`, which has the fewest values, and its cells are then too short for `b`.
-    let statement = "UPDATE f SET x = x / 2 WHERE b = 3";
+    let statement = "UPDATE f SET x = x / 2 WHERE b < 10";
     eventually("a level has as many terms, and finds those without a sieve", || {
         star.ask(query, statement).unwrap();
         let told = analyzed(&mut star, statement, "SELECT * FROM c").unwrap();
