@@ -323,3 +323,14 @@ Three earlier changes had not been listed. `circuits_are_built_before_anyone_ask
 | P77, E47 | **Weaker for those who ask more:** they are refused while a more modest user is refused or late on a full cluster, however few are ahead. |
 
 `a_circuit_that_is_wanted_displaces…` bounds the circuits' bytes by 80 million in place of 64, since their share of the node went from 4/16 to 5/16.
+
+## Where a circuit was slower than a scan
+
+No second reader has seen these.
+
+| Check | Change |
+|---|---|
+| `tests/circuits`: `scanned` | Stricter: it is the whole plan again. `expected` prunes only where that fails and the circuit does not fail alike. `failing_value_that_nothing_reads.slt` holds the service to raising such an error. |
+| `a_level_is_made_only_for_its_order…` | New. The level must have as many terms as the finest, and need no sieve. |
+| `statements_that_ask_one_scenario_at_once…` | Its further clients set `long_scan_terms = 5000`, as its first does. Otherwise its 60,000 terms would now be scanned, and nothing shared. No assertion has changed. |
+| `work.rs` | Its helper is split again, and it has one more test. |
