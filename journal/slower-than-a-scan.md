@@ -27,7 +27,7 @@ With cold caches each run costs 0.2 to 0.4 ms, and a scan of 200,000 terms 1 to 
 |---|---|
 | Raise the 2,000 terms below which nothing is wired | `dearer_diesel` had 52,000 terms and took 700 ms in 0.5. `vat_rents` has 100,000 and took 10. |
 | Time both ways, and keep the quicker | The differences are as large as the noise, and one trial of the wrong scan can take a second. |
-| Let a circuit run all its nodes as one plan | It would keep the cost of the steps around it, which is about half of the loss in the smallest. |
+| Let a circuit run all its nodes as one plan | It would keep the cost of the steps around it. Not tried. |
 | **Price the residual, if its shape is plain** | Chosen. A join must seem to have one partner and no further condition. So an estimate that is far too low is unlikely. |
 
 Such a level's circuit is still built, since the work after a commit does not know a session's `long_scan_terms`. It is small.
