@@ -71,22 +71,32 @@ Around the rule:
 
 ## What it gains
 
-The hour for 100 s after each kind alone, on quiet cores. Each column is one run, for the mean node. Shares of the cores are of the last 80 s. "Rule" is 9c0afd89, with the first four causes mended and little else.
+The hour for 100 s after each kind alone, on quiet cores. Each column is one run, for the mean node. Shares of the cores are of the last 80 s. The driver gained further checks after the first run of "before" and of "rule".
+"Rule" is 9c0afd89, with the first four causes mended. "All" adds the reserve, 5/16, the closing of idle terms, the memory of levels and one circuit for the programs. It also has the new rule for giving back memory, so the parts were not timed apart.
 
-| | Before, seed 11 | Before, seed 12 | Rule, 11 | Rule, 12 |
-|---|--:|--:|--:|--:|
-| Built | 112 | 73 | 79 | 32 |
-| Built in vain | 21 | 25 | 10 | 12 |
-| Evicted | 44 | 7 | 5 | 3 |
-| Runs that asked for a build, or waited for one | 2,502 | 269 | 41 | 3 |
-| Runs without room | 1,087 | 3,344 | 385 | 269 |
-| Upkeep, % of the cores | 19 | 7.5 | 5.0 | 4.2 |
-| The kernel, % | 30 | 6.8 | 6.0 | 5.2 |
-| Busy, % | 86 | 52 | 57 | 47 |
-| The most resident, MiB | 5,327 | 4,451 | 4,332 | 4,170 |
-| A program's wait: typical; slowest 1%, ms | 137; 1,294 | 15; 133 | 20; 868 | 13; 136 |
-| The longest scenario, s | 20.5 | 0.7 | 3.5 | 0.9 |
-| The longest until a batch showed, s | 38 | 6 | 8 | 4 |
+| | Before, seed 11 | Before, 12 | Rule, 11 | Rule, 12 | All, 11 | All, 12 |
+|---|--:|--:|--:|--:|--:|--:|
+| A shard went to another node | not known | not known | yes | not seen | yes | yes |
+| Built | 112 | 73 | 79 | 32 | 69 | 82 |
+| Built in vain | 21 | 25 | 10 | 12 | 1 | 2 |
+| Evicted | 44 | 7 | 5 | 3 | 3 | 6 |
+| Runs whose circuit was missing | 2,502 | 269 | 41 | 3 | 3 | 142 |
+| … and hedges, which the row above included before | | | 772 | 180 | 388 | 912 |
+| Runs without room | 1,087 | 3,344 | 385 | 269 | 50 | 20 |
+| Upkeep, % of the cores | 19 | 7.5 | 5.0 | 4.2 | 3.0 | 4.8 |
+| The kernel, % | 30 | 6.8 | 6.0 | 5.2 | 4.5 | 7.2 |
+| Busy, % | 86 | 52 | 57 | 47 | 45 | 54 |
+| The most resident, MiB | 5,327 | 4,451 | 4,332 | 4,170 | 4,125 | 4,730 |
+| Terms read again, MB | 1,161 | 620 | 722 | 596 | **1,127** | **1,758** |
+| A program's wait: typical; slowest 1%, ms | 137; 1,294 | 15; 133 | 20; 868 | 13; 136 | 12; 239 | **23; 833** |
+| The longest scenario, s | 20.5 | 0.7 | 3.5 | 0.9 | 2.2 | **6.2** |
+| The longest until a batch showed, s | 38 | 6 | 8 | 4 | 4 | 12 |
+
+**Vain builds and runs without room are nearly gone, and no run broke down. The waits are no better than in the old version's good run, and in one run worse.** The worse runs are those in which a shard went to another node, which then led five of twelve
+and built some fifteen circuits more. These programs are from before 5524d91e, which makes that rare. Closing idle terms doubles what is read again, probably by hedges, and the node is no smaller for it, since circuits take the room.
+A further run of "all" on seed 11, without its last two mends, had 280 runs without room, and 14 ms for a program.
+
+After the first 20 s a node found a level too large twice in 80 s. Before, it was told so 50 times, though not each of those was a pass.
 
 ## Wrong guesses
 
@@ -94,9 +104,13 @@ The hour for 100 s after each kind alone, on quiet cores. Each column is one run
 - **Three times the room is too little to build in, where the room is small.** In the first version circuits of 5 MiB failed in 9 MiB of room, and were remembered as needing 18.
 - **One circuit for 600,000 terms** spares a program a pass. But counted by terms it also made `best_plan` one circuit of 600 MiB on one core. Shards are now divided by their work.
 
+## How it is checked
+
+Six faults were planted in the rule, and its unit tests failed for each. Of the tests through the wire, `more_circuits_than_fit_are_not_built_in_turn` also passes on the former version, which took 30 s to thrash.
+
 ## Not done
 
-- **A program still takes a holder 3.5 ms,** and the aim is 2. With two circuits a profile had 63% in them, a seventh of the whole in compiling their kernels, and a third in messages and planning.
-- Circuits of up to 200,000 terms that are in use are still built again at each refresh, as are the programs': that costs less than their backlog. It is about ten builds of 10 to 100 ms.
+- **A program alone still takes a holder 3.5 to 4.4 ms of processor time,** where it took 3.6 to 5.7, and the aim is 2. With two circuits a profile had 63% in them, a seventh of the whole in compiling their kernels, and a third in messages and planning.
+- Circuits of up to 200,000 terms that are in use are still built again at each refresh, as are the programs': that costs less than their backlog. It is about ten builds, mostly of 10 to 100 ms. A large one in use is built again once its backlog has cost as much, which `itemised` reached within 100 s.
 - When a shard goes to another node, both build again for all captures.
 - A refresh's own requests to the holders were not cut.
