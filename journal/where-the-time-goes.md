@@ -141,3 +141,8 @@ All 12 batches were committed, no row was lost, and 200 quotes equalled DuckDB's
    The gate prices by processor time and admits a statement whose every holder must answer, so people waited a minute where the door had refused them.
 3. **No machine code without AVX-512.** A scan took the median holder two to three times as long as in the first run. Two of our three batches of machines were such.
 4. **A lone program's tail is as long as it was,** 24 ms from the 90% to the last. Upkeep ran beside it, so the early hedges have had no fair trial.
+
+## The third question for machines
+
+Three causes of that run have been mended on local nodes and in the simulation: [the purge of free memory](giving-memory-back.md), circuits that were built again and again, and [holders that fall behind](lagging-holders.md).
+Was that all? First 24 machines lose a rack, which no run of that size has done with the gate. Then 200, since laggards, relays and a loss across placement groups showed only there.
