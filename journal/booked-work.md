@@ -99,11 +99,10 @@ That cluster has 16 shards, so most of its nodes only coordinate and relay. The 
 ## Left
 
 - **A cluster that turns from calm to overloaded lets in a burst first,** and those wait up to 6 s. Nothing tells that from a burst which will end.
-- A new flood's first two scans go ahead of people. If they are long, a person can wait over 2 s: `SEED=5` shows it.
 - **Quotes and everyday scenarios are never refused.** The door shed quotes. Their cost is mostly their coordinator's planning, which nothing books.
 - Shuffles ask the gate, and their cost is not measured. Nor is a coordinator's last stage, unless it is a scan.
 - Light work waits for its ruling, one round trip. A coordinator could send it at once while it hears of time to spare.
-- Shards still follow processor time, which misses what a host steals. A hand-over also costs the circuits of two nodes.
+- On 200 machines the gate did not see holders that fell behind. [The mends](lagging-holders.md) changed when a booking ends, who is refused first, and what shards follow.
 - Small writes that wait for every node, a voter that is replaced for being busy, and a refresh's many requests are as they were. A waiter's pings do grow rarer now, to one in 750 ms.
 
 ## The first gate

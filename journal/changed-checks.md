@@ -320,6 +320,7 @@ Three earlier changes had not been listed. `circuits_are_built_before_anyone_ask
 | `a_late_holder_keeps…` | It is now `unhedged_work_stays_with_a_late_holder`. |
 | `more_names_than_a_heartbeat_lists_stay_for_a_silent_voter` | The deleted test of `keeping.rs`, without its purges. |
 | The simulation's world | Hand-overs amid faults come from a pretended pace in place of processor time, about as often. So every seed takes another course. |
+| `simulation/cores.rs` | A core wakes its waiters in their order, where that was random. So the gate's tests now replay from their seeds. |
 | P77, E47 | **Weaker for those who ask more:** they are refused while a more modest user is refused or late on a full cluster, however few are ahead. |
 
 `a_circuit_that_is_wanted_displaces…` bounds the circuits' bytes by 80 million in place of 64, since their share of the node went from 4/16 to 5/16.

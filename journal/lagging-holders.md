@@ -16,7 +16,7 @@ Each row is the median of the windows of 6 s before the loss, over all machines,
 | The two worst machines, for a minute | | 6 to 11% | 46 to 55% | 37 to 48% | 11 to 14% | 0 | 12 to 17 |
 
 The kernel's time overlaps the first two columns. So the laggards were not slow machines, nor much stolen from. **The longer their line of scans was, the less time the scans got.** Threads at the network's niceness had only 8 to 13% in user mode, so most of that half was presumably upkeep.
-The rest was found by reading, and each is shown in a test:
+The rest was found by reading, and the first five are shown in tests:
 
 1. **Upkeep's quarter had a floor and no ceiling.** It was a niceness, which gives a quarter to one thread against one. A permit that is overdue lets in a further job, so slow upkeep overlaps with more. The line lets only one scan a core run.
 2. **A holder that lacked one shard declined its whole request.** After a loss the lost first ranks go to nodes that have yet to fetch. That was about 100 of the 175, and all their own shards went to second holders, without circuits.
@@ -38,6 +38,47 @@ The rest was found by reading, and each is shown in a test:
 | A booking's end | A guess of when it must be over | A lease of 2 s, which its coordinator renews | One rule keeps a late line, drops a dead coordinator's bookings of any length, and tells a new gate the line. |
 | Who is refused first | A sure third for light work | Later tiers, for a second after an earlier one was refused or late | People come first. **Where people alone ask for more than there is, no program is answered.** |
 | A shape without a price | Two at a time | One | Two scans of 600 ms from a new flood were what made a person wait 2.4 s. |
+
+## In the simulation
+
+`simulation/laggards.rs` has four shards a node, and half the machines are twice as slow as the others. People (6 a second) and programs (50) take half of the slower ones' time. A shard without a circuit is five times dearer for 5 to 10 s.
+The lost rack is one node in eight, and a successor fetches for 20 s. In time is 1 s. "Before" is the gate of 09ef703e. Ranges are over seeds 0 to 2 before, and 0, 1, 2 and 5 after.
+
+| | Before | After |
+|---|--:|--:|
+| **200 nodes,** seed 0. A holder 20 times slower: a person's longest wait; programs in time | 1.6 s; 95% | 1.3 s; 99% |
+| … 1,000 times slower | 2.9 s; 24% | 1.9 s; 93% |
+| … a rack lost: people refused; programs refused; a person's longest wait | The run was cut off after 500 s | 0; 2%; 3.3 s |
+| **26 nodes.** A holder 1,000 times slower | 1.3 to 1.4 s; 100% | 1.2 to **2.04 s**; 92 to 100% |
+| … a scan that only that holder can do | 210 s | Fails within 10 s, so that its caller does without |
+| … a rack lost: people refused; programs refused | 16 to 17%; 8 to 10% | 1 to 3%; 8 to 11% |
+| … a person's longest wait; people over 2 s, of 360 | 10.0 to 10.6 s; 41 to 57 | 3.1 to 4.3 s; 11 to 25 |
+| … programs in time | 89 to 92% | 87 to 90% |
+| **6 nodes** that all turn ten times slower: a person's longest wait; programs answered | 31 to 34 s; 33 to 35% | 4.9 to **8.9 s**; 3 to 6% |
+| … people beside a flood of long scans, seed 5 | 2.4 s | 1.6 s |
+
+On 26 nodes hedges alone covered a laggard, and relief is no better. Two of the new tests fail on other seeds than 0: the laggard's at seed 5 (2.04 s), and the slow cluster's at seed 2 (8.6 s, where it allows 8).
+The latter also failed once in four runs of seed 0, since the simulated cores woke their waiters in an order that no seed fixed. They no longer do.
+
+Two things were turned off alone, by switches that were not kept, for the rack's loss on seeds 0 and 1 and a little before the last changes:
+
+| | People refused | Programs refused | Programs in time |
+|---|--:|--:|--:|
+| All on | 1 to 3% | 10 to 12% | 87% |
+| A holder declines its whole request | 6 to 7% | 21 to 23% | 75% |
+| Later tiers do not yield | 1% | 7 to 8% | 90 to 91% |
+
+**So yielding gains nothing there.** It is meant for people who ask more than there is. The leases, the shares by the clock and relief were not measured apart.
+
+On one real core, eight threads of upkeep take 0.37 s beside a second of a scan, and 0.38 to 0.47 on a crowded machine. By their niceness it would be 2.6. With turns of one tick they took 0.65, and 1.5 when crowded.
+
+## On real processes
+
+These ran on a build from just before two last changes: the longer turns, and counting requests that are lost to hedges.
+
+- Nine scripts of `bugs/timed` about load and waits passed on quiet cores, as did `scenarios_within_two_seconds` and `writes_beside_a_node_that_stops_or_limps`. The others were not run.
+- The promise check's `two_gates_at_once` passed on seeds 2,000,001 to 2,000,004, and `gate_and_its_successor_down` on the first, on a crowded machine.
+- An independent recorder, on seven nodes that share six cores while zones are lost, still had two refreshes without a reply in a minute. It had five.
 
 ## What did not work
 

@@ -137,7 +137,7 @@ All 12 batches were committed, no row was lost, and 200 quotes equalled DuckDB's
 
 1. **Circuits that do not fit.** A node built 378, gave up 43 and evicted 300, where the first run evicted 12. Even with no load, upkeep took a quarter to a half of the machines, and in the hour more than the answers did.
    Sorted leaves made circuits larger and several times dearer to build, and a wanted one now displaces others. Refreshes have the same share, and only 11 ended. [That is the first thing to mend](bugs/circuits_that_do_not_fit_starve_refreshes.md).
-2. **A few holders fall far behind, and the gate does not see it.** Three machines were last in 48% of the statements, and took 16 to 900 times the median holder's time. Two of them have quick processors. Why is not known.
+2. **A few holders fall far behind, and the gate does not see it.** Three machines were last in 48% of the statements, and took 16 to 900 times the median holder's time. Two of them have quick processors. [What their samples show](lagging-holders.md) was found later.
    The gate prices by processor time and admits a statement whose every holder must answer, so people waited a minute where the door had refused them.
 3. **No machine code without AVX-512.** A scan took the median holder two to three times as long as in the first run. Two of our three batches of machines were such.
 4. **A lone program's tail is as long as it was,** 24 ms from the 90% to the last. Upkeep ran beside it, so the early hedges have had no fair trial.

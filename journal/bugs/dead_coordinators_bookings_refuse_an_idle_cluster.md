@@ -8,8 +8,8 @@ Found by: a tester who read the new code
 
 **Cause.** A booking whose release is lost goes once a later scan overtakes it. None did, since all later ones were refused.
 
-**Fix.** If no scan has come or gone for 2 s, the next is let in whatever the line. That also covers releases that a cut has lost, which to drop a dead process's bookings would not.
+**Fix.** A booking is [a lease of 2 s](../lagging-holders.md), which its coordinator renews. That also covers releases that a cut has lost. The first fix let in one scan every 2 s to overtake them, which left long bookings standing.
 
-**Test.** `bugs/timed/dead_coordinators_bookings_refuse_an_idle_cluster.py`.
+**Test.** `bugs/timed/dead_coordinators_bookings_refuse_an_idle_cluster.py`, and `the_long_bookings_of_a_dead_coordinator_refuse_nobody` in the simulation.
 
-**Cost.** While a holder is silent, one more scan waits every 2 s.
+**Cost.** A message to the gate for each two thirds of a second that a statement lasts.

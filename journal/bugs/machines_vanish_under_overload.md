@@ -12,6 +12,8 @@ Found by: the operator's hour on 999 machines
 
 **Way round.** Keep a large cluster's load under its capacity.
 
+**Since.** That run was from before [the gate](../booked-work.md). No run on 999 machines has followed. In the second hour on 200, none vanished.
+
 **Test.** None. It has shown only in `python -m scale.hour`, on about 1,000 machines.
 
 **Cost.** None.

@@ -34,6 +34,8 @@ But 1,518 `every_bill` and three quotes timed out, each after changing its node 
 All batches were committed, after up to 118 s. No node passed 933 MiB, and all were whole and idle when the driver ended.
 But 2,219 `every_bill` and 612 quotes timed out, and the sender changed nodes 230,511 times. Whether only the sender is at fault is not proved.
 
+**Since.** All five runs are from before [the gate](../booked-work.md) and circuits, and the check has not been run again. Baselines in slices are gone, and quotes are no longer refused.
+
 **Test.** `evaluator::a_short_baseline_is_waited_for_only_so_long`, and that check. No quicker script shows it: it takes 26 nodes, and a minute's wait under overload.
 
 **Cost.** A scenario that does without reads more terms.

@@ -15,6 +15,8 @@ scenarios waited up to 11 s before any fault. A node that starves misses its pin
 second refused none. Since then [a late node suspects nobody](../overload.md). With delegates, [seed 80060](../promise-runs.md#sixty-nodes-the-exchange-and-lakes) failed as before,
 at a load of up to 360. Its captures [starved](writes_starve_under_heavy_overload.md) before any fault.
 
+**Since.** These runs are from before [the gate](../booked-work.md), and have not been repeated.
+
 **Test.** `python -m promises run --nodes 60 --node-cores 1 --seed 41060 --once --episodes two_relays_down
 two_relays_cut_off_from_their_group two_relays_cut_off_from_other_groups` is expected to fail on 32 cores. It needs all
 of them and 40 GB, so `make test` leaves it out.

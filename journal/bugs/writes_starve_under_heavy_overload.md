@@ -9,6 +9,7 @@ and scans were slow for seven minutes after the load had ended. Nothing was lost
 
 **Cause.** Not isolated. [The journal](../operators-hour.md#on-999-machines) has the evidence, and four suspects.
 
-**Fix.** In part: on 24 machines, writes now commit within 15 s. Keep a large cluster's load under its capacity.
+**Fix.** In part. That was before [the gate](../booked-work.md), which gives upkeep a quarter of each core. With it, [on 200 machines](../where-the-time-goes.md#on-200-machines-again), all 12 batches were committed: within 9.8 s before a rack's loss, and 45 s after it. The aim is 15.
+No run on 999 has followed. Keep a large cluster's load under its capacity.
 
 **Test.** `python -m scale.hour`, on machines of one core with 15 million calls each.

@@ -5,14 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
 use crate::{Class, Shard, Turn};
 
 type Rank = (u8, Instant, (u64, u64), u64);
-type Line = Arc<watch::Sender<BTreeSet<Rank>>>;
+/// A `watch` would wake its waiters in an order that no seed fixes.
+type Line = Arc<(Mutex<BTreeSet<Rank>>, Notify)>;
 
 thread_local! {
     static LINES: RefCell<BTreeMap<String, Line>> = RefCell::default();
@@ -56,14 +58,24 @@ struct Stay(Line, Rank);
 
 impl Drop for Stay {
     fn drop(&mut self) {
-        self.0.send_modify(|line| _ = line.remove(&self.1));
+        self.0.0.lock().remove(&self.1);
+        self.0.1.notify_waiters();
+    }
+}
+
+impl Stay {
+    async fn until_it_is_first(&self, is_first: bool) {
+        while (self.0.0.lock().first() == Some(&self.1)) != is_first {
+            self.0.1.notified().await;
+        }
     }
 }
 
 fn join(address: &str, class: Class, due: Instant, id: (u64, u64)) -> Stay {
     let line = LINES.with_borrow_mut(|lines| lines.entry(address.into()).or_default().clone());
     let rank = (class as u8, due, id, ARRIVALS.replace(ARRIVALS.get() + 1));
-    line.send_modify(|line| _ = line.insert(rank));
+    line.0.lock().insert(rank);
+    line.1.notify_waiters();
     Stay(line, rank)
 }
 
@@ -92,11 +104,11 @@ pub async fn scan(node: &Node, turn: &Turn, ms: u64) -> Duration {
     let stay = join(address, turn.class, Instant::now() + turn.due_in, turn.id);
     let starved =
         STARVED.with_borrow(|it| it.as_ref().filter(|(starved, _)| starved == address).map(|(_, times)| *times));
-    let (mut line, mut left) = (stay.0.subscribe(), cost * starved.unwrap_or(ALL_STARVED.get()));
+    let mut left = cost * starved.unwrap_or(ALL_STARVED.get());
     loop {
-        drop(line.wait_for(|line| line.first() == Some(&stay.1)).await);
+        stay.until_it_is_first(true).await;
         let began = Instant::now();
-        if timeout(left, line.wait_for(|line| line.first() != Some(&stay.1))).await.is_err() {
+        if timeout(left, stay.until_it_is_first(false)).await.is_err() {
             return cost;
         }
         left = left.saturating_sub(began.elapsed());
