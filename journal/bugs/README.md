@@ -886,7 +886,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1200 are mended
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |
 | [A relay that could not reach its placement group made the whole group seem down](cut_off_relay_hides_its_whole_group.md) | The first broadcast after a node of another group dies waits for its silence twice. |
 | [After a recovery, a voter that had lost `voter/memory` gave up its sound log](damaged_memory_refutes_a_sound_log_after_a_recovery.md) |  |
-| [A dead coordinator's bookings make an idle cluster refuse](dead_coordinators_bookings_refuse_an_idle_cluster.md) | While a holder is silent, one more scan waits every 2 s. |
+| [A dead coordinator's bookings make an idle cluster refuse](dead_coordinators_bookings_refuse_an_idle_cluster.md) | A message to the gate for each two thirds of a second that a statement lasts. |
 | [Beside a dead voter, a `DROP` made no room though most disks were full](drop_makes_no_room_for_captures_beside_a_dead_voter.md) |  |
 | [An emptied node that shared no seed with its cluster waited, and did not say for what](emptied_node_waits_without_a_word.md) |  |
 | [If a firewall closes one node's `--peer` port, every write on the others takes over ten seconds](every_write_waits_for_a_closed_peer_port.md) | None while the node is called. |
