@@ -2,7 +2,9 @@
 
 Testers (models) read each of these in the code, or saw it once. None is proved. One that repeats gets a page in [bugs/](bugs/README.md), and one that is shown to be no bug leaves this list.
 
-## Could be wrong
+## Could be told better
+
+None of these is a wrong answer. The last two follow the rules for [empty files](../docs/loading.md#paths) and for [slots](bugs/infer_refuses_a_time_that_may_be_a_slot.md).
 
 - An error of encoding names no line, unless the file is in UTF-8.
 - A node that distrusted its own etcd's certificate once did not say so within 25 s, on a busy machine. Its log had only "an attempt to connect has just failed", which that of 0.4 has too.
@@ -26,7 +28,6 @@ Testers (models) read each of these in the code, or saw it once. None is proved.
 ## Could be refused
 
 - By reading, a dead coordinator's bookings of 2 s or more still make the gate refuse other long statements until they lapse. [The probe](bugs/dead_coordinators_bookings_refuse_an_idle_cluster.md) is only for shorter scans.
-- `VALUES (1, …), (1, …) ON CONFLICT (k) DO UPDATE SET k = 9` gets `21000`. PostgreSQL inserts the second row, since the first has freed its key.
 - A clone was missing just after one of three nodes was killed. The script had not looked at the outcome of its `CREATE`.
 - A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
