@@ -1,6 +1,6 @@
 # A second reading of the changed checks
 
-It covers [the checks that changed](changed-checks.md) up to 52307c00, and what was done about each verdict.
+It covers [the checks that changed](changed-checks.md) up to 72f20b34, in the ranges that its sections name, and what was done about each verdict.
 
 | Check | What changed | Verdict |
 |---|---|---|
@@ -108,8 +108,8 @@ A second reader (a model) who wrote none of these read them, and ran nothing. It
 | The other deleted scripts; a refusal's token; the format's number; moved helpers; the fuzzer's fallbacks | | As strict, or stricter. |
 | `promises/list.md` | P49 gives no room while a voter is down. E44 has every cold start of four nodes or fewer. | Both promise less, by the rules. P38, E3, E8, E23 and E32 are stricter. |
 
-Repaired since, as proposed: `secrets.rs`, `bench::Service`, both points of `random_constraints.rs`, and `demo.rs`. Those repairs have had no reader.
-[Later](changed-checks.md#the-second-readers-repairs) so were `cold_starts.rs`, `giving_a_side_up_loses_files…` and the equal values on three nodes. The reader also noted that most Rust tests no longer run the optimised program.
+Repaired since, as proposed: `secrets.rs`, `bench::Service`, both points of `random_constraints.rs`, and `demo.rs`.
+Later so were `keeping.rs`, `cold_starts.rs`, `giving_a_side_up_loses_files…` and the equal values on three nodes. Most Rust tests still do not run the optimised program. [All these repairs have been read](#the-earlier-readers-repairs).
 
 ## From 59cdd347 to 09ef703e
 
@@ -141,7 +141,7 @@ By a model that wrote none of the changes. It read the differences, and ran none
 | `operations.rs`, `nested.rs`, `workbench_off_loopback.py`, the fuzzer's `--nested` | Yes, or stricter. | |
 | Five deleted scripts of `bugs/open` | Each has a test in its place. Those of the sort and of the percentile use other data than their scripts. | |
 
-Repaired since: the excuse in `functions.rs`, and the deleted test of a named key, which is now an open bug. [The list of changes](changed-checks.md#the-second-readers-repairs) has the later ones.
+Repaired since: the excuse in `functions.rs`, and the deleted test of a named key, which is now an open bug. [Most of the others have been made too, but not all](#the-earlier-readers-repairs).
 
 ## Four later changes
 
@@ -151,7 +151,7 @@ A model that wrote none of them read these, and ran nothing.
 |---|---|---|
 | `a_store_that_was_not_mounted…` | The test was wrong: a late store's entries, captures and calls are migrated in separate commits. The first wait also swallowed one other error. | Made: it fails on any other error. |
 | `Star::is_patched`, `read_for` | Yes. | |
-| `a_select_reads_sharded_rows…` | **Slightly less.** | As below. |
+| `a_select_reads_sharded_rows…` | **Slightly less.** | Made: hedges are off. |
 | `holders_follow_a_refresh…` | **No.** One success among many refreshes passes, so a following that mostly fails would too. The hedge is only inferred. | Made: hedges are off. |
 
 ## `migration_from_0_4.rs` since 4a2a38dc
@@ -164,4 +164,49 @@ A model that wrote none of it read the differences.
 | The folder of a killed migration must name the current format, where it had to name 3. | Yes. It would also pass if the number had not been raised, but the frozen folders of format 3 hold that. |
 | A new test of captures that were bound otherwise | Stricter. |
 
-[The list of changes](changed-checks.md#the-second-readers-repairs) has the repairs that have been made since.
+## From 1f21919c to 72f20b34
+
+By a model that wrote none of the changes. It read the differences, and ran nothing. The weakest come first, and the measured figures are [the authors'](lagging-holders.md#in-the-simulation).
+No changed check lets wrong rows or a lost write pass. **Three new fault tests were loosened after they were written,** between 1f556f9f and 5524d91e, and the list of changes has none of them.
+
+| Check | As strict? | Repair |
+|---|---|---|
+| `a_cluster_that_turns_ten_times_slower…` (not listed) | **No.** A person may wait 8 s, where it was 4. Seed 2 takes 8.6 s even so, and only seed 0 is run. The manual allows 1.6 s, or 6 s in a burst. No open bug has this case. | Restore `2 * IN_TIME`, and run seeds 0 to 5. Until the gate passes, keep that as an ignored test with an open bug, and the 8 s beside it. |
+| `nobody_waits_for_a_holder…` (not listed) | **No,** in limits and in workload. In time is 1 s for 250 ms, and for 80% of all programs in place of 95% of the second half. No program's wait is bounded, where 2 s was. It has 26 nodes for 40, and 15 s for 20. **The former gate meets these bounds on waits,** so only the laggard's loss of its shards shows the mend. Seed 5 fails, at 2.04 s. | Restore 40 nodes, 20 s, 250 ms, the 95% and the programs' 2 s, over seeds 0 to 5. What then fails is an open bug. |
+| `after_the_loss_of_a_rack…` (not listed) | **No.** A person may wait 6 s for 2, and one in six may be late where none could. 7% may be refused, for 5%. No program's wait is bounded, where 4 s was, and 75% within 1 s replaces half within 250 ms. It has 26 nodes too. The 6 s are the manual's for a burst, and [an open bug](bugs/scans_back_up_during_repair.md) has them. The rest are not: with whole requests declined, 6 to 7% were refused and 75% in time, just at the new bounds. | Restore the 5%, which the measured 1 to 3% meet. Allow 6 s only to those who ask in the first 6 s, and restore the other bounds for the rest. Keep the first form as that bug's test. |
+| `simulation/cores.rs`, the order of waking | Right in itself: a seed must replay, and ranks still decide who runs. **But it mends nothing.** The slow cluster's test failed in one of four runs of seed 0, and the order that is now fixed happens to pass. Each run used to try another. | Run `gates.rs`, `laggards.rs` and `shedding.rs` over several seeds. The last has 0 written in. |
+| `repair_keeps_to_its_share…` | Stricter, and the 8 MB are back. **But the nine tenths are not demanded in the first round,** which is the former test's own case. | Demand in that round that nine tenths of the capacity are answered within 6 s. |
+| The simulation's pretended pace | **Not shown.** That shards are handed over amid faults "about as often" is held by nothing, so the random fault tests would pass with no such hand-over. | Count the changes of first holder that levelling makes, and demand some over the seeds. |
+| P77, E47 | **The promise is weaker,** as listed, and follows the manual. Only the journal says that programs may then get no answer at all. After a rack's loss the rule gained people nothing, and had 10 to 12% of the programs refused for 7 to 8%. | Say in both that there is no least share. Add a test in which people gain by the rule, or drop it. |
+| `scripts/list-bugs` (not listed) | **No, by design.** The README need link only open bugs that lose data, answer wrongly or leak. The open crash is not among those. The journal's list must still have all. | Add `crash` to `GRAVE`, and list the change. |
+| The fuzzer's judge, seed 28044 | Wider, but sound: PostgreSQL itself must give our rows, names and types. A statement's error has no such excuse, and a test holds that an error beside a table with rows is still missed. That test's statistics changed once (fa88b646), so that PostgreSQL fails at all. | None. |
+| The same, seed 29007 | Wider, but sound: only for a capture that groups and does not sort, and only for our very digits. Like the older excuses, it takes any spelling that PostgreSQL can give, where the manual names one. `equal_values.slt` holds that. | None. |
+| `nodes_that_take_no_calls_step_aside…` | **Yes. The test was wrong,** as its client's own pause of up to 999 ms counted. Seed, faults and draws are the same. 150 ms is stricter unless the pause was over 850 ms. As before, a write that is refused at once passes. | Read the row back. `no_write_waits_for_a_node_behind_a_cut_link…` has the same flaw in its 1 s: subtract the pause there too. |
+| `tests/circuits`: `scanned`, `expected` | Stricter, as was asked. The pruned plan counts only where the whole one fails and the circuit does not fail alike, and a golden file demands that error of the service. | |
+| `statements_that_ask_one_scenario_at_once…` | Yes. All its clients now have one threshold. Without that nothing is shared, and its first assertion would be empty. | |
+| `holders_follow_a_refresh…`, `a_select_reads_sharded_rows…` | Stricter: the first try counts, and three circuits must be exactly 240 terms behind. The failpoint also turns off the race against a silent node, which neither tests. | |
+| `keeping.rs` | Yes: the deleted test without its purges, with the same seed and limits. | |
+| `a_circuit_that_is_wanted_displaces…` | Yes. 80 million bytes are the same part of the new share as 64 were of the old. | |
+| Short sums are scanned (not listed) | No assertion has changed, but a test with the default `long_scan_terms` may no longer meet a circuit. `Star`, the promise check's warm captures and 65% of the fuzzer's cases lower it. | |
+| `docs/promises.md`, E52 (not listed) | No promise is weaker. Three admissions are gone: two are rules of the manual, and `WI004` covers a retired disk. A fourth, about a lake's metadata, is left to E52. | |
+| `scale/hour`, `operators_hour.py` (not listed) | Stricter: a scenario of each kind is held to a rerun. A quote may have the same versions as before. | |
+| `work.rs`, `kernels.rs`, `lakes.rs`, the dialect's files, `bench::Service`, `bugs/run`, `full_hour.py`'s counter, unit tests in three files | Yes: new cases, helpers and comments. | |
+
+### The earlier readers' repairs
+
+| State | Repairs |
+|---|---|
+| Made, and as strict as was asked | `secrets.rs`, `bench::Service`, the moved keys, `demo.rs`, `keeping.rs`, `cold_starts.rs`, `giving_a_side_up_loses_files…`, equal values on three nodes, `load_dates.rs`, the name of `a_late_holder_keeps…`, P77's entry, P79 and E46, `Star::ask`, `scanned`, a level for its order, `functions.rs`, the two tests without hedges, and three of the four places in `evaluator.rs`. The circuits built ahead and `upserts.rs` are listed. |
+| Made in part | `repair_keeps_to_its_share…`, as above. After a change of type, `random_constraints.rs` takes any constraint's name, where it should take only one that PostgreSQL lists. `evaluator.rs` bounds the `DISTINCT` count at what it costs now, and the changelog has that loss. `a_circuit_that_is_wanted_displaces…` asks its former scenario, but no bug or line of the changelog has the memory that it needs. |
+| **Not made** | No target runs the Rust tests with `--release`. Neither `make` nor CI deals the gate's episodes, from seed 2,000,000. `full_hour.py` still leaves the voters out after a loss on five nodes or more, and is not listed. |
+
+### Three pieces of the product
+
+None was found to give a wrong or partial answer.
+
+| Code | Why not | Left |
+|---|---|---|
+| `capture/src/levels`: `gives_way` and `replaces_a_scan` in `Order` | All three places that make an order set both, and `wanted` keeps them. One can only give a level up. The other lets a whole level serve before its circuits, so that it is scanned. Neither is in a key. | |
+| `dataflow/src/wired/room.rs` | It only chooses what is built and kept. A circuit is still found by its version, stage and shards, and a run without one is scanned. | |
+| `cluster/src/gather/cover.rs` | `divide` splits a request into two parts that share no shard, and needs both. The holder checks its part again, and each division makes that smaller. Retained work is found by its exact shards, and the receipts must still cover each shard once. | No test demands that a request is divided, and the simulated scans have no rows. Add one that reads rows through a holder which lacks one of its shards. |
+| … a hedge's error | It fails the gather, and gives no rows. | Once a laggard has lost its shards, **any** task's error of the hedge ends the request, though only a lost level is meant. So a second holder's `53200` can fail what the first would have answered. Pass on only a lost level. |
