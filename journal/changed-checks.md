@@ -335,3 +335,27 @@ No second reader has seen these.
 | `a_level_is_made_only_for_its_order…` | New. The level must have as many terms as the finest, and need no sieve. |
 | `statements_that_ask_one_scenario_at_once…` | Its further clients set `long_scan_terms = 5000`, as its first does. Otherwise its 60,000 terms would now be scanned, and nothing shared. No assertion has changed. |
 | `work.rs` | Its helper is split again, and it has one more test. |
+
+## The gate's fault tests, loosened and restored
+
+**Three new tests were loosened after their results had been seen,** between 1f556f9f and 5524d91e, and that was not listed. [A second reader](second-reading-of-the-checks.md#from-1f21919c-to-72f20b34) found it.
+Their first bounds and workloads are back, for seeds 0 to 5. All eighteen fail, and are expected to: [an open bug](bugs/waits_pass_their_bounds_when_holders_turn_slow.md) has the waits. No second reader has seen this section's changes.
+
+| Test | First, and again | Loosened to | That form stays, at seed 0, as |
+|---|---|---|---|
+| `a_cluster_that_turns_ten_times_slower_soon…` | People within 4 s | 8 s, which seeds 2 and 3 miss too | `…answers_people_within_eight_seconds` |
+| `nobody_waits_for_a_holder…` | 40 nodes for 20 s. All within 2 s, and 95% of the second half's programs within 250 ms. | 26 nodes for 15 s. No bound on a program's wait, and 80% of all within 1 s. | `a_holder_that_falls_far_behind_loses_its_shards…` |
+| `after_the_loss_of_a_rack…` | 40 nodes. Under 5% of the people refused. People within 2 s, programs within 4 s, and half of those within 250 ms. New: the same waits for those who ask after 6 s, and 6 s for all. | 26 nodes. 7% refused. People within 6 s, and one in six over 2 s. No bound on a program's wait, and 75% within 1 s. | `…who_wait_under_six_seconds`, with the 5% again |
+
+The reader's other repairs:
+
+| Check | Change |
+|---|---|
+| `repair_keeps_to_its_share…` | Stricter: in the first round nine tenths of the capacity must be answered within 6 s. |
+| `nodes_that_take_no_calls_step_aside…` | Stricter: each write is read back. The reads draw delays, so later rounds take another course. |
+| `no_write_waits_for_a_node_behind_a_cut_link…` | It bounds a write at 150 ms without its client's pause, in place of 1 s with it. The writes take 79 to 104 ms. That is stricter unless the pause is over 850 ms, as two of the fifteen are. |
+| `shards_are_handed_over_amid_the_random_faults` | New: in at least three of seeds 0 to 29, a shard must change hands while a node is away. It does in four, and in none without the pretended paces. Whether that is "about as often" as before is not known. |
+| P77, E47 and the manual | They now say that programs have no least share. |
+| `scripts/list-bugs`, earlier and not listed | **Weaker:** the README need link only the open bugs that lose data, answer wrongly or leak. |
+
+Not made: several seeds for the other tests of `gates.rs` and `shedding.rs`, a test in which people gain by the refusal of programs, and `crash` among the classes that the README must link.

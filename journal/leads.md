@@ -2,6 +2,10 @@
 
 Testers (models) read each of these in the code, or saw it once. None is proved. One that repeats gets a page in [bugs/](bugs/README.md), and one that is shown to be no bug leaves this list.
 
+## Could be wrong
+
+- By reading, if a function with a quoted body reads a table that is then renamed and replaced, the plain call in `relaxed_sql` reads the new table.
+
 ## Could be told better
 
 None of these is a wrong answer. The last two follow the rules for [empty files](../docs/loading.md#paths) and for [slots](bugs/infer_refuses_a_time_that_may_be_a_slot.md).
@@ -27,9 +31,14 @@ None of these is a wrong answer. The last two follow the rules for [empty files]
 
 ## Could be refused
 
+- By reading, once a laggard has lost its shards, a hedge's `53200` fails a statement that the laggard would have answered (`cluster/src/gather/cover.rs`). Only a lost level is meant to.
 - By reading, a dead coordinator's bookings of 2 s or more still make the gate refuse other long statements until they lapse. [The probe](bugs/dead_coordinators_bookings_refuse_an_idle_cluster.md) is only for shorter scans.
 - A clone was missing just after one of three nodes was killed. The script had not looked at the outcome of its `CREATE`.
 - A message `SELECT slow; INSERT …` on a retiring node, which cuts it off after `--drain-s` with no error code.
 - The `PURGE` of a capture over a view after `DROP COLUMN`, if version 0.4 purged it after an `ADD COLUMN`: [its views were not recorded](bugs/second_change_of_columns_stops_a_purge_over_a_view.md). `REFRESH CAPTURE` records them.
 - A `SEEK` with a NULL or a division by zero among its first 33 values, though it passes over later ones.
 - `UPDATE … SET (a, b) = (SELECT …)` in a scenario, with `0A000`, which the manual does not list.
+
+## Could go unnoticed
+
+- No test demands that `divide` in `cluster/src/gather/cover.rs` runs. One should read rows through a holder that lacks one of its shards.

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::cores::ALL_STARVED;
+use super::seeds::{hold, test_seeds};
 use super::shedding::{IN_TIME, ask_for};
 use super::world::{World, machine_at};
 use crate::{Error, Result};
@@ -23,7 +24,11 @@ pub fn setting(name: &str, default: u64) -> u64 {
 }
 
 async fn start(nodes: u64) -> Arc<World> {
-    let world = World::found_with(SeedableRng::seed_from_u64(setting("SEED", 0)), nodes as usize, false).await;
+    start_from(setting("SEED", 0), nodes).await
+}
+
+async fn start_from(seed: u64, nodes: u64) -> Arc<World> {
+    let world = World::found_with(SeedableRng::seed_from_u64(seed), nodes as usize, false).await;
     sleep(Duration::from_secs(5)).await;
     world
 }
@@ -153,9 +158,9 @@ async fn the_long_bookings_of_a_dead_coordinator_refuse_nobody() {
     ask_for(other, "ada", 8000).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_cluster_that_turns_ten_times_slower_soon_lets_in_only_what_it_can_do() {
-    let world = start(6).await;
+/// The longest wait of a person who asks over 3 s later.
+async fn turn_ten_times_slower(seed: u64) -> Duration {
+    let world = start_from(seed, 6).await;
     let programs = Stream { user: "programs", lengths_ms: &[4], a_second: 50 };
     let people = Stream { user: "people", lengths_ms: &[10, 40, 20, 100], a_second: 6 };
     tokio::join!(people.send(&world, 10, None), programs.send(&world, 10, None));
@@ -169,8 +174,27 @@ async fn a_cluster_that_turns_ten_times_slower_soon_lets_in_only_what_it_can_do(
         longest(&people)
     );
     assert!(people_answered > 25 && programs_answered < 10);
-    // The dearest takes a second by itself, and half of the time goes to light work.
-    assert!(longest(&people) < 4 * IN_TIME);
+    longest(&people)
+}
+
+async fn a_cluster_that_turns_ten_times_slower_soon_lets_in_only_what_it_can_do(seed: u64) {
+    hold(&[("people", turn_ten_times_slower(seed).await < 2 * IN_TIME)]);
+}
+
+// The misses are `journal/bugs/waits_pass_their_bounds_when_holders_turn_slow.md`.
+test_seeds! {
+    a_cluster_that_turns_ten_times_slower_soon_lets_in_only_what_it_can_do:
+    seed_0 = 0 misses "[people]",
+    seed_1 = 1 misses "[people]",
+    seed_2 = 2 misses "[people]",
+    seed_3 = 3 misses "[people]",
+    seed_4 = 4 misses "[people]",
+    seed_5 = 5 misses "[people]",
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_turns_ten_times_slower_refuses_programs_and_answers_people_within_eight_seconds() {
+    assert!(turn_ten_times_slower(setting("SEED", 0)).await < 4 * IN_TIME);
 }
 
 #[tokio::test(start_paused = true)]

@@ -124,7 +124,7 @@ async fn repair_keeps_to_its_share_beside_late_scans_but_goes_on() {
     assert!(idle.end - idle.start < Duration::from_secs(1));
     let scans = Stream { user: "ada", lengths_ms: &[1000 / CAPACITY], a_second: 2 * CAPACITY };
     // The first overload begins as a burst, which may wait.
-    for (byte, mib, is_burst) in [(2, 48, true), (3, 48, false), (4, 8, false)] {
+    for (byte, mib, limit) in [(2, 48, 3 * IN_TIME), (3, 48, IN_TIME), (4, 8, IN_TIME)] {
         let (repair, waits) = tokio::join!(restore(byte, mib), scans.send(&world, 10, None));
         let took = repair.end - repair.start;
         assert!((Duration::from_secs(2) * mib as u32 / 48..Duration::from_secs(6)).contains(&took), "{took:?}");
@@ -132,8 +132,8 @@ async fn repair_keeps_to_its_share_beside_late_scans_but_goes_on() {
             waits.iter().filter(|(asked, wait)| wait.as_ref().is_ok_and(|wait| repair.contains(&(*asked + *wait))));
         let (meanwhile, possible) = (meanwhile.count() as f64, CAPACITY as f64 * took.as_secs_f64());
         assert!(meanwhile + 1.0 >= possible * 0.75, "{meanwhile} scans in {took:?}");
-        let in_time = answered(&waits).filter(|wait| *wait < IN_TIME).count() as u64;
-        assert!(is_burst || in_time > CAPACITY * 10 * 9 / 10, "{in_time}");
+        let in_time = answered(&waits).filter(|wait| *wait < limit).count() as u64;
+        assert!(in_time > CAPACITY * 10 * 9 / 10, "{in_time}");
     }
 }
 

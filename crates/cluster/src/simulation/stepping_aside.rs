@@ -12,6 +12,9 @@ use super::{HEALS_WITHIN, healthy, paused_runtime};
 use crate::catalog::record::Fitness;
 use crate::control::fitness::{leave, watch_for_limping};
 
+/// Without the pause that its client makes.
+const WRITE_TAKES_MAX: Duration = Duration::from_millis(150);
+
 #[tokio::test(start_paused = true)]
 async fn no_write_waits_for_a_node_that_has_left() {
     for leaver in 0..5 {
@@ -141,8 +144,9 @@ async fn no_write_waits_for_a_node_behind_a_cut_link_and_neither_end_steps_aside
         check_aside(&world, &[]).await;
         for writes in 1..=3 {
             let began = Instant::now();
-            write(&world, 0, NAMES[0]).await;
-            assert!(began.elapsed() < Duration::from_secs(1), "{:?} for write {writes}", began.elapsed());
+            let paused = write(&world, 0, NAMES[0]).await;
+            let took = began.elapsed() - paused;
+            assert!(took < WRITE_TAKES_MAX, "{took:?} for write {writes}");
             let read = async |node| client::read(&world, node, NAMES[0], Duration::ZERO).await.unwrap();
             assert_eq!(read(far).await, read(0).await);
         }
@@ -152,6 +156,7 @@ async fn no_write_waits_for_a_node_behind_a_cut_link_and_neither_end_steps_aside
 #[tokio::test(start_paused = true)]
 async fn nodes_that_take_no_calls_step_aside_and_lose_their_shards_until_they_do() {
     let world = watchful(0).await;
+    let mut writes = 0;
     for (closed, firewalls) in [(vec![3], 1), (vec![], 1), (vec![1, 2], 2), (vec![], 1), (vec![1, 2], 1), (vec![], 1)] {
         (0..6).for_each(|index| {
             world.harm(index, |machine| machine.firewall = closed.contains(&index).then_some(index % firewalls))
@@ -161,7 +166,9 @@ async fn nodes_that_take_no_calls_step_aside_and_lose_their_shards_until_they_do
         let began = Instant::now();
         let paused = write(&world, 0, NAMES[0]).await;
         let took = began.elapsed() - paused;
-        assert!(took < Duration::from_millis(150), "{took:?} beside {closed:?}");
+        assert!(took < WRITE_TAKES_MAX, "{took:?} beside {closed:?}");
+        writes += 1;
+        assert_eq!(client::read(&world, 0, NAMES[0], Duration::ZERO).await.unwrap().len(), writes);
         let map = world.serving(0).unwrap().catalog.view().map;
         assert_eq!(map.members.keys().filter(|node| !map.holds_shards(**node)).count(), closed.len());
     }
