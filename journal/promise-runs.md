@@ -2,6 +2,91 @@
 
 [docs/promises.md](../docs/promises.md) says what the check does, and what holds now. These are its runs, the latest first, failed ones too.
 
+## Circuits, constraints and the upgrade, on 0.6
+
+By a model that wrote none of the code. On the last program, 7f3f2533, every run under faults passed: nothing was lost, and no answer was stale, partial or wrong.
+Comparisons with PostgreSQL found thirteen bugs, none of which needs a fault. **One still showed there.** The tester's own scripts are not in this repository.
+
+### What is new in the check
+
+The project's recorders have no constraints, `ON CONFLICT`, `RETURNING`, `jsonb`, arrays, ranges or `char(n)` in their loads, and they deal no kills in a migration. So these were written:
+
+| Script | Does | Holds |
+|---|---|---|
+| Recorder | Four analysts ask seven captures over the new types, often the same at once, while a writer changes the tables and refreshes them. Four more writers race for keys, parents and balances. Faults are aimed at the gate and its successor under a flood, at a refresh, a commit, the leader or a shard's holders. One starves a node until its shards move. | Each answer or violation is PostgreSQL's, on a version that a refresh can have read, and none goes back. Each snapshot keeps the constraints, and has all that was acknowledged and nothing refused. `RETURNING` gives what was stored, and each violation has a cause. Refusals and waits keep the bounds of `promises/`, but a read may be shed in a flood. |
+| Upgrade | 4a2a38dc stores 16 captures, with layers, a clone and a schedule, and views, scenarios and grants. It is killed under writes. The migration is killed, and crashes at its steps. Then the older program's backup is restored under kills. | 120 answers, errors and listings are as before, and the captures' are PostgreSQL's, also after further refreshes. No acknowledged write is lost, and no restore is half there. |
+| Races | Pairs of writes that exclude each other commit at once through two nodes. Transactions overlap with DDL. | At most one succeeds. What is listed as enforced holds. |
+| Keys | Keys of 25 types, in writes and scenarios. Scenarios under narrow classes, across refreshes and drops. | PostgreSQL's rows and errors |
+| Sides; images | A cluster is split, its minority recovered, and either side kept. Cold starts with up to two old or empty disks. | The kept side has all that it had. Nothing answers without an acknowledged write. |
+
+Six falsifications were put into one record together: a digit, a stale answer, a lost row, a repeated key, an orphan and a refused write. The judge reported each kind.
+
+### On the last program
+
+The first five rows had six cores to themselves, shared only within a row. The rest shared 20 busy cores, which loosens the bounds on waits.
+
+| Check | Seed (nodes) | Outcome |
+|---|---|---|
+| Recorder, 400 s | 770151 (7) | Passed: 36 faults, 3,745 answers, 144 refreshes and 595 raced writes. The gate was lost six times, and a node relieved once. Of 339 plans, 208 had circuits and 32 were behind. The longest scenario took 0.53 s with two nodes down, and 0.16 s with all up. |
+| Races; keys | 770151 (5 and 1) | Passed: 205 pairs, 542 overlaps, 4,884 statements and 2,940 scenarios |
+| Upgrade and restore | 770151 (1, into 1), 770152 (5, into 5), 770153 (3, into 5) | Passed, with 68 kills. The first met no crash at a step, and in the third no kill cut the restore short. |
+| `promises/`, from 4a2a38dc: both episodes on gates, `two_down` and `change_interrupted` | 2770151 (7) | Passed |
+| `promises/`, the deck for 170 s | 3770151 (7) | Passed |
+| Upgrade and restore | 770170 (1, into 1), 770171 (5 with a voter away, into 3) | Passed, with three crashes at steps |
+| Recorder, with 200,000 events in 256 MiB | 770160 (5) | Passed: 14 faults, 621 answers and at least 94 evictions of circuits. It got through only ten refreshes in about 200 s. |
+| Sides; images | 770161 (5); 770162 (5) | Passed |
+| A backup with constraints and the new types, into other numbers of shards | 770163 (1 and 3) | Passed, with 440 outcomes |
+| Exports and backups on a stand-in for S3 that fails at random | 770164 (1) | Passed |
+| A stand-in for Iceberg's REST catalog: rollbacks, branches, tables made again, outages | 770165 (3) | Passed, with 24 histories |
+| Expressions in views, functions, captures, scenarios, `relaxed_sql` and `RETURNING` | | Passed, with 2,321 checks. `RETURNING` refuses a subquery with an ordered aggregate. |
+| The scripts of the first twelve finds, and variants | | None of the twelve shows. **A variant does:** the last row of the finds. |
+
+### Earlier runs
+
+| Program | Check | Seed (nodes) | Outcome |
+|---|---|---|---|
+| dfe0f40d | Recorder | 4101, 4102 (7) | Passed: 33 faults and 3,795 answers. The judge crashed at first on 4101, for a mistake of its own. |
+| dfe0f40d | Recorder, with 200,000 events in 256 MiB | 4103 (5) | **Failed** to reach a circuit that is behind. It got through four refreshes, of which one took 59 s on starved cores. Its 193 answers were right. |
+| 4f2b0572 | Recorder, with starved nodes | 4104 (7) | Passed: 1,559 answers, and three nodes relieved |
+| dfe0f40d | Upgrade and restore | 4201 (1) | **No verdict.** The script sent a query that is refused. |
+| dfe0f40d | Upgrade and restore | 4203 (5, into 3) | **Failed, for the script's mistake.** It took 12 shards for as many as 20, and so did not expect stale captures. A listing without `stale` is now compared there. |
+| dfe0f40d | Upgrade and restore | 4202, 4400 (1), 4401 (5), 4402 (3) | Passed |
+| dfe0f40d | `promises/`, as in the two rows above | 2004400, 3004400 (7) | Passed |
+| dfe0f40d | The golden scripts, cut in two by an upgrade or a restore | 4301, 4302 (1) | 301 cuts. Eight outcomes differed, all errors that an older capture raises only after its refresh, as the changelog says. |
+| dfe0f40d | Keys | 1 (1) | **Failed**: the first two finds. Seeds 2 (3) and 3 (1) passed without those shapes, and 4 passed with them on 4f2b0572. |
+| dfe0f40d | Races, overlaps, narrow classes, other shards, expressions | 1, and 2 for the races | Passed |
+| dfe0f40d | Sides | 1, 5, 6 (5), 2 (7), 3 (8) | Passed. In 3 each side lacked files, so little could be compared. |
+| dfe0f40d | Sides | 4 (8) | **No verdict** in 900 s. It split four from four, and the script waited out each refusal. |
+| dfe0f40d | Images | 1 (3), 2 (4), 3 (5) | Passed |
+| dfe0f40d | Racing upserts by prepared statements, pipelines and HTTP; the new types in binary | 1 (1), 2 (3) | **No verdict.** An error at a pipeline's `Sync` leaves psycopg's connection unusable, as it does with PostgreSQL. Seeds 3 and 4 connected again, and passed, though psycopg ended some of their clients. |
+| 662dca84 | Iceberg | 1, 2 (1) | **Failed, for the script's mistakes.** It took failed refreshes' rows for the capture's, and then a documented `42702` for a wrong answer. |
+| 47b4037f | S3 | 1, 2 (1) | 1 passed. **2 failed**: the find about an export, and once for a stand-in that said 403 after it had written. |
+
+The last two programs were unoptimised.
+
+### The finds
+
+The first two came from random keys, and the export's from the failing store. The rest came from ten lists of statements, most of which use two new features together.
+
+| Class | Find | On 7f3f2533 |
+|---|---|---|
+| Wrong | [A foreign key between `char(n)` and `text`](bugs/foreign_key_between_character_and_text_goes_by_the_wrong_type.md) | Mended |
+| Unraised error | [`RESTRICT` lets 1.0 become 1.00](bugs/restrict_lets_a_key_change_its_spelling.md) | Mended |
+| Wrong | [A function cuts a `char(n)` to one letter](bugs/function_cuts_a_character_to_one_letter.md) | Mended |
+| Wrong | So does `relaxed_sql`, for a parameter | Mended |
+| Wrong | [A stored range takes its reader's zone](bugs/stored_range_literal_takes_its_readers_zone.md) | Mended |
+| Wrong | [A named scenario takes a later overload](bugs/named_scenario_takes_a_later_overload.md) | Mended |
+| Wrong | [A volatile function misses its statement's rows](bugs/volatile_function_misses_its_statements_rows.md) | Refused |
+| Wrong | [A function's `varchar` beside a `char(n)`](bugs/varchar_function_beside_a_character_counts_its_spaces.md) | Refused |
+| Wrong | [A change of type changes a `CHECK`'s literals](bugs/retyped_column_changes_its_checks_literals.md) | Refused |
+| Unraised error | [`to_recordset` skips values that fail](bugs/to_recordset_skips_values_that_fail.md) | Mended |
+| Wrong code | [`GROUP BY` a primary key](bugs/group_by_a_primary_key_is_called_an_error.md) | Refused |
+| Wrong code | [An export is called failed, though it is there](bugs/export_is_called_failed_though_it_is_there.md) | Mended |
+| Wrong | A function that a view calls in the string of `what_if()` takes a later overload. A `WHAT IF` in the view's `FROM` keeps its own. | **Shows** |
+
+Not run: the whole deck, `bugs/history.py`, zones, several placement groups, more than eight nodes, `PURGE` under the recorder, and upgrades from 0.4 or 0.2.
+The recorder's flood never had a sound node shed a read, so the gate's refusals met no fault. No real S3 or Iceberg catalog was asked.
+
 ## The whole deck on 0.5
 
 The deck has 66 episodes on five nodes, and 72 on nine. Each was dealt once, in a share of every third or fourth card. Three to six runs went side by side on 16 cores,
