@@ -170,6 +170,11 @@ impl FunctionCall {
         Ok([FunctionCall::all_in(statement)?, FunctionCall::in_questions(statement)?].concat())
     }
 
+    /// Those in the strings of `what_if` and its kin. Their positions are in no text that was sent.
+    pub fn in_strings(statement: &str) -> Result<Vec<FunctionCall>> {
+        crate::parse::quoted_statements(statement)?.iter().map(|it| FunctionCall::all_within(it)).flatten_ok().collect()
+    }
+
     pub(crate) fn in_questions(text: &str) -> Result<Vec<FunctionCall>> {
         let mut all = vec![];
         for (skipped, question) in crate::parse::questions(text)? {

@@ -26,8 +26,8 @@ impl Visitor for Calls {
     }
 }
 
-/// The outermost ones.
-pub(crate) fn call_sites(statement: &str) -> Result<Vec<CallSite>> {
+/// The outermost ones, in order.
+fn names(statement: &str) -> Result<Vec<Name>> {
     let mut calls = with_reader(statement, |reader| {
         reader.calls = Some(Calls::default());
         reader.command()?;
@@ -35,6 +35,35 @@ pub(crate) fn call_sites(statement: &str) -> Result<Vec<CallSite>> {
     })?;
     calls.sort_by_key(|name| name.position);
     calls.dedup_by_key(|name| name.position);
+    Ok(calls)
+}
+
+/// For each call that has strings, at any depth, a statement with the expressions that are in those.
+pub(crate) fn quoted_statements(statement: &str) -> Result<Vec<String>> {
+    let mut all = vec![];
+    for (name, site) in names(statement)?.into_iter().zip(call_sites(statement)?) {
+        let arguments = quoted::arguments(&name.text)?;
+        let text = |at: usize, otherwise: &'static str| match arguments.get(at) {
+            Some(Text::Literal(text)) => text.as_str(),
+            _ => otherwise,
+        };
+        // The lines' ends close comments.
+        let under = |statements: &str, condition: &str| format!("WHAT IF ({statements}\n) SELECT ({condition}\n)");
+        let asked = match name.text.split('(').next() {
+            Some("answer") => text(0, "SELECT 1").to_owned(),
+            Some("what_if") => under(text(1, ""), "true"),
+            Some("sources") => under(text(3, ""), text(2, "true")),
+            _ => under(text(2, ""), text(1, "true")),
+        };
+        all.extend(quoted_statements(&asked)?);
+        all.extend(site.has_strings.then_some(asked));
+    }
+    Ok(all)
+}
+
+/// The outermost ones.
+pub(crate) fn call_sites(statement: &str) -> Result<Vec<CallSite>> {
+    let calls = names(statement)?;
     let (tokens, positions) = (tokenize(statement)?, Positions::of(statement));
     let site = |Name { text, position }| {
         let first = tokens.iter().position(|token| start(token.span) == position)?;
