@@ -5,7 +5,7 @@
 ## Circuits, constraints and the upgrade, on 0.6
 
 By a model that wrote none of the code. On the last program, 7f3f2533, every run under faults passed: nothing was lost, and no answer was stale, partial or wrong.
-Comparisons with PostgreSQL found thirteen bugs, none of which needs a fault. **One still showed there.** The tester's own scripts are not in this repository.
+Comparisons with PostgreSQL found thirteen bugs, none of which needs a fault. One still showed there, and [is refused since 56f12cbb](bugs/view_over_what_if_takes_a_later_overload.md). The tester's own scripts are not in this repository.
 
 ### What is new in the check
 
