@@ -147,3 +147,20 @@ No answer was wrong, and a capture took 1.7 to 2.1 times its query. The gains ca
 
 The slowest known scenarios change nearly every term: `a_wet_summer`, `bulkier_economy`, `touch_every_term` and `every_parameter`. Each is asked only five times, half a second apart, so some of that may be a circuit or level that is still being built.
 The median is held by [a cold request's fixed cost](a-cold-request.md): at 2 to 3 ms, a rerun of 260 ms allows about 100 times.
+
+## At the end of 0.6
+
+4a2a38dc and 72f20b34 in turn, three times each, by the same method, with seeds 2811 and 2810. The host held the third run of 0.6 back for 85 s of processor time. [docs/speed.md](../docs/speed.md) has the two untuned businesses.
+
+| Gain over DuckDB's rerun | 0.5 | 0.6 |
+|---|--:|--:|
+| **102 known scenarios:** the median | 21.9, 26.6, 21.2 | 69.5, 58.0, 68.6 |
+| … the slowest tenth | 3.9, 4.1, 3.7 | 10.2, 9.8, 11.5 |
+| … those that miss their own aim | 87, 91, 90 | 87, 87, 82 |
+| … `slopes`, the median | 8.8, 8.7, 8.3 | 58, 51, 59 |
+| … `cliffs` | 47, 55, 42 | 77, 95, 86 |
+| … `platform` | 6.2, 7.5, 6.8 | 34, 27, 33 |
+| … `larkspur` | 109, 141, 123 | 113, 125, 150 |
+| … `tariffs` | 46, 54, 53 | **52, 41, 46** |
+
+So [the last mends](slower-than-a-scan.md) moved no median beyond its noise, and the tariffs have still not gained. `make speed` then showed [a circuit on TPC-H](bugs/circuit_is_slower_than_a_scan_when_most_partners_go.md) that is slower than a rerun. It had not been run since 0.4.

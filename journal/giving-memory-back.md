@@ -28,3 +28,5 @@ Open terms, levels and circuits may take three quarters of the limit together. S
 They now go by the room that is left: a *reserve* is a quarter of a small limit, as before, and 512 MiB or a sixteenth of a large one.
 
 Never to give memory back was not chosen. Each node of a local cluster has the whole machine's limit by default, and a capture's peak would stay resident for good.
+
+The change was not timed alone. [A local run](room-for-circuits.md) of the former version broke down on the seed that took it past three quarters, with 30% in the kernel, and not on the seed that stayed under.

@@ -1,7 +1,7 @@
 # Holders that fall behind
 
 Every statement on all shards waits for its slowest holder. On [200 machines](where-the-time-goes.md#on-200-machines-again) three were last in 48% of the statements, people waited a minute, and after a rack's loss no program was in time.
-The code is `scheduler/src/shares.rs`, and in `cluster/src`: `gate/{ledger,pace}.rs`, `control/levelling.rs` and `gather/cover.rs`. **None of the mends has run on many machines.**
+The code is `scheduler/src/shares.rs`, and in `cluster/src`: `gate/{ledger,pace}.rs`, `control/levelling.rs` and `gather/cover.rs`. [The third run](where-the-time-goes.md#the-third-run) has all the mends together.
 
 ## What the machines' samples show
 

@@ -146,3 +146,32 @@ All 12 batches were committed, no row was lost, and 200 quotes equalled DuckDB's
 
 Three causes of that run have been mended on local nodes and in the simulation: [the purge of free memory](giving-memory-back.md), circuits that were built again and again, and [holders that fall behind](lagging-holders.md).
 Was that all? First 24 machines lose a rack, which no run of that size has done with the gate. Then 200, since laggards, relays and a loss across placement groups showed only there.
+
+## The third run
+
+**The collapse is gone, and the targets are still missed.** Each size ran once, on incrementally built programs and machines with AVX-512. A rack with a voter was cut off for good, and the driver drew which.
+The [24](../scale/results/24-4f2b0572) ran for 180 s at 4f2b0572 (seed 19060195), with their share of the quotes and new calls. The [200](../scale/results/200-7f3f2533) ran for the whole ten minutes at 7f3f2533 (seed 93575384).
+[docs/scale.md](../docs/scale.md) holds the 200 to the targets, and the results have each shape. The 24 had not passed when the 200 started. They were asked since only they had shown the collapse.
+
+| In time, before the loss; after | Everyday | Quotes | Programs | Others | Tariffs | A person's longest wait | Until shown, at most |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 24 machines | 92%; 79% | 99%; 91% | 97%; 53% | 94%; 64% | 95%; 74% | 4.6 s; 4.1 s | 12 s; 28 s |
+| 200 | 80%; 76% | 87%; 79% | 34%; 10% | 47%; 35% | 70%; 47% | 6.9 s; 17 s | 126 s; 111 s |
+
+| Before the loss; ms, and % of the cores | A program: the median holder took | … the last | … all were done | Scans | Upkeep | Messages and the kernel | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 24 | 5.9 | 36 | 69 | 30 | 9 | 17 | 3 | 33 |
+| 200 | 9.6 | 134 | 349 | 28 | 7 | 22 | 7 | 31 |
+
+- **Upkeep has 7% of the cores, and no machine is always last.** The one that was last most often was so in 5% of the statements. A node evicted 45 circuits in the whole run.
+- **The gate refused 64% of the programs while the mean machine was idle for a third of the time.** That is the measured cause of the miss. Every statement waits for the slowest of 200, which is another each time and takes 14 times as long as the median.
+  The gate goes at that pace, so the same people asked for 0.5 to 0.7 of its time on 24 machines and over 1 on 200. Once a person is late, programs are refused.
+- **So the design's next step is to finish without the slowest,** which needs a second holder that has circuits. There is no room for that in 8 GiB: the median node was resident at 5.3 GB of 6.3, and read 11 GB of terms again.
+- Programs had 38% before the loss with the door, so for them the gate is no gain at this size. People's tariffs had 32%.
+- Everyday scenarios and quotes are not booked. Why a fifth and an eighth of them are late was not looked into.
+- The view of health did not answer within 10 s for over a minute after the loss.
+
+**Every answer that was checked was right.** On 24 machines that was 131 quotes, and the slowest kept answer of each of 44 kinds of scenario. On 200 it was 200 quotes and 40 kinds.
+The rerun of `with_demand` was cancelled there after 278 s, where 24 machines take 27, and the machines were given back before the last few kinds' turn. The rerun of `who_calls_whom` took 47 to 50 s against 3.0 to 3.3, so a join off the key grows 15 times where 3 is the aim.
+
+1,000 machines were not run, since 200 have not passed.
