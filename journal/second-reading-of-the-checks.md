@@ -210,3 +210,21 @@ None was found to give a wrong or partial answer.
 | `dataflow/src/wired/room.rs` | It only chooses what is built and kept. A circuit is still found by its version, stage and shards, and a run without one is scanned. | |
 | `cluster/src/gather/cover.rs` | `divide` splits a request into two parts that share no shard, and needs both. The holder checks its part again, and each division makes that smaller. Retained work is found by its exact shards, and the receipts must still cover each shard once. | No test demands that a request is divided, and the simulated scans have no rows. Add one that reads rows through a holder which lacks one of its shards. |
 | … a hedge's error | It fails the gather, and gives no rows. | Once a laggard has lost its shards, **any** task's error of the hedge ends the request, though only a lost level is meant. So a second holder's `53200` can fail what the first would have answered. Pass on only a lost level. |
+
+## The restored fault tests, in dc3253d4
+
+A model that wrote none of the changes held them to the repairs above and to 1f556f9f, and ran none of these tests.
+**The first bounds and workloads are all back,** for seeds 0 to 5. All eighteen tests are expected to fail, so they record [the bug](bugs/waits_pass_their_bounds_when_holders_turn_slow.md) and mend nothing.
+
+| Check | As strict as was asked? | Repair |
+|---|---|---|
+| `test_seeds!`, `hold` | Yes, and stricter than an ignored test. Another panic, a further miss or a bound that is newly kept fails the test. | |
+| `a_cluster_that_turns_ten_times_slower…` | Yes: 4 s, with the 8 s beside it. At seeds 1 to 5 a wait may grow without limit, unnoticed. | Add a second bound of 9 s, which all six keep. |
+| `nobody_waits_for_a_holder…` | Yes in its bounds. **But each name covers both rounds,** so a miss in one hides a new miss in the other: of the prompt programs at seeds 0, 2 and 3, and of the people at 1, 4 and 5. A missed bound has no ceiling on 40 nodes. | Name the bounds by round. Add ceilings of 3 s and 80%, which all six keep. |
+| `after_the_loss_of_a_rack…` | Yes. It has the first form, the bounds after 6 s, and a ceiling of 6 s for all. The wider test has the 5% again. | |
+| `repair_keeps_to_its_share…` | Yes: nine tenths within 6 s in the first round. The other rounds are as they were. | |
+| `nodes_that_take_no_calls_step_aside…` | Yes: a refused write now fails it. | |
+| `no_write_waits_for_a_node_behind_a_cut_link…` | Yes for the time: the old bound counted the client's own pause, and the new one is that of its sibling. **A write that is refused at once still passes,** since the two reads need only agree. | Demand that the read has `writes` rows. |
+| `shards_are_handed_over_amid_the_random_faults` | Yes: it demands some, in three of 30 seeds where four have one. It counts any exchange of the first two holders. Only the authors' run without the paces ties those to levelling. | None. |
+
+Still not made, as [the list of changes](changed-checks.md#the-gates-fault-tests-loosened-and-restored) says: several seeds for the rest of `gates.rs` and for `shedding.rs`, a test in which people gain by the refusal of programs, and `crash` in `GRAVE`.
