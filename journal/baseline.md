@@ -129,3 +129,14 @@ One further run of each, on another quiet machine, sent the mix for 8 s four tim
 | Everyday scenarios flat out, a second; p99 | 10,669; 5.3 ms | 10,364; 6.3 ms |
 
 So warm, the mix costs about 15% more, and the first seconds after a capture half as much again. This machine did not show the threefold loss above, which stays unexplained.
+
+## 0.6 against the baseline, on one core
+
+**On Larkspur's small scenarios the baseline is still the quicker.** b17ffdd and 72f20b34 ran in turn, three times each, at five million rows (seed 2812), by [the same method](circuits.md#against-05-again-and-on-two-new-businesses).
+
+| Gain over DuckDB's rerun | b17ffdd | 0.6 |
+|---|--:|--:|
+| The median, of the 15 and the 18 scenarios that could be checked | 150, 153, 166 | 125, 118, 115 |
+| A capture's time against DuckDB's query | 2.3, 1.9, 2.1 | 1.8, 1.9, 1.9 |
+
+The baseline answers the small ones in 1.0 to 1.9 ms. Its three of `rated` could not be checked, since its rerun fails, so the medians are not of the same scenarios. A fault of the script lost the single times of 0.6. No other workload was tried on the baseline.
