@@ -31,6 +31,7 @@ None of these is a wrong answer. The last two follow the rules for [empty files]
 
 ## Could be refused
 
+- `sources('k', 't', '')` gets `54001`, as if it were nested too deeply.
 - A user's function in the condition of `why_not(…)` gets `42883`, as if it did not exist. It was seen once, in a view.
 - By reading, once a laggard has lost its shards, a hedge's `53200` fails a statement that the laggard would have answered (`cluster/src/gather/cover.rs`). Only a lost level is meant to.
 - By reading, a dead coordinator's bookings of 2 s or more still make the gate refuse other long statements until they lapse. [The probe](bugs/dead_coordinators_bookings_refuse_an_idle_cluster.md) is only for shorter scans.

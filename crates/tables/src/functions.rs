@@ -21,18 +21,12 @@ impl Entry {
 impl Transaction {
     /// All that have this name.
     pub async fn functions_named(&self, name: &str) -> Result<Vec<Arc<Entry>>> {
-        self.functions_among(&format!("{name}("), |own| own == name).await
-    }
-
-    /// Those whose entries' names begin so, and whose own names pass the test.
-    async fn functions_among(&self, prefix: &str, is_meant: impl Fn(&str) -> bool) -> Result<Vec<Arc<Entry>>> {
-        let snapshot = self.snapshot().await?;
+        let (snapshot, prefix) = (self.snapshot().await?, format!("{name}("));
         let mut names: BTreeSet<_> =
-            snapshot.starting_with(prefix).chain(snapshot.in_doubt()).map(str::to_owned).collect();
+            snapshot.starting_with(&prefix).chain(snapshot.in_doubt()).map(str::to_owned).collect();
         names.extend(self.state.lock().changes.keys().cloned());
         let mut functions = vec![];
-        for identity in
-            names.iter().filter(|identity| identity.starts_with(prefix) && is_meant(function_name(identity)))
+        for identity in names.iter().filter(|identity| identity.starts_with(&prefix) && function_name(identity) == name)
         {
             let found = self.find(identity).await?.map(|found| found.entry);
             functions.extend(found.filter(|entry| entry.kind() == Kind::Function));
@@ -78,7 +72,12 @@ impl Transaction {
 
     /// Those that the calls of a text could mean, which is to be stored.
     pub async fn bind_functions(&self, query: &str) -> Result<Vec<Binding>> {
-        self.refuse_calls_in_strings(query).await?;
+        // A string is bound anew at each reading, so a call in it would go over to functions that are made later.
+        // One that cannot be read is refused, in better words, when it is described.
+        if let Some(call) = FunctionCall::in_strings(query).unwrap_or_default().first() {
+            let refusal = Error::unsupported(format_args!("storing a call of \"{}\" inside a string", call.name.name));
+            return Err(refusal.with_hint("Write the question itself: FROM (WHAT IF (…) TABLE capture)."));
+        }
         let mut bindings: Vec<Binding> = vec![];
         for call in FunctionCall::all_within(query)? {
             for function in self.functions_for(&call).await? {
@@ -88,18 +87,5 @@ impl Transaction {
             }
         }
         Ok(bindings)
-    }
-
-    /// A string is bound anew at each reading, so a call in it would go over to other functions, of any schema.
-    async fn refuse_calls_in_strings(&self, query: &str) -> Result<()> {
-        // A string that cannot be read is refused, in better words, when its call is described.
-        for call in FunctionCall::in_strings(query).unwrap_or_default() {
-            let (name, ending) = (call.name.name.as_str(), format!(".{}", call.name.name));
-            if !self.functions_among("", |own| own == name || own.ends_with(&ending)).await?.is_empty() {
-                let refusal = Error::unsupported(format_args!("storing a call of \"{name}\" that is inside a string"));
-                return Err(refusal.with_hint("Write the question itself: FROM (WHAT IF (…) TABLE capture)."));
-            }
-        }
-        Ok(())
     }
 }
