@@ -53,7 +53,10 @@ Its first run held 0.6 to 4a2a38dc on 25 cases from seed 7100: 447 requests were
 ## Build times since
 
 On 32 idle cores, with the dependencies built, the workspace takes about seven minutes in all of its three profiles side by side. From nothing, the optimised program took 504 s at 4a2a38dc and 377 s at cab2c435, once each.
-An edit of `circuit` reaches its property test in 40 to 60 s, beside other work. **The time from an edit of `provenance` to a test of the whole program has not been measured on a quiet machine.**
+An edit of `circuit` reaches its property test in 40 to 60 s, beside other work.
+
+On twelve quiet cores with warm caches, **an edit of `provenance` reaches the built tests of the whole program in 16 s** (three times; it changed a private constant). An edit of `tables` that removed two methods took 43 s, once.
+The aim was 90. Beside five other builds such edits take 5 to 20 minutes.
 
 ## The comparison against 0.5
 
@@ -61,3 +64,5 @@ It was **not** run before most of the large merges of 0.6. On dfe0f40d, with 50 
 
 - Seed 84125 of `--wide` stores 76 terms where it stored none. Its `WHERE` has a comparison of constants that is false, and 0.5 dropped the whole query for it. Why the terms now stay was not looked into.
 - Thirty requests of `move_listed_customers` took the node 300 ms for 50. They come straight after a capture, and the node's whole time is counted, so this is probably the building of circuits.
+
+On 56f12cbb, from seed 84200, it compared 561. Again no answer had changed and nothing new was refused; 26 were better and two worse. Seed 84249 of `--generous --with-changes` stores 889 terms for 301, and `refund_listed_calls` took 570 ms for 210. Neither was looked into, so **the comparison fails on 0.6.**

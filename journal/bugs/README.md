@@ -626,7 +626,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A view with a list of names over `answer()` shows another column after renames](view_of_answer_follows_names_through_a_rename.md) | Reading such a view looks up those tables once more. |
 | [A view of `answer()`, or of `what_if()` in rarer spellings, swaps columns once its capture is replaced](view_of_answer_or_dollar_quoted_what_if_still_swaps_columns.md) |  |
 | [A view of `what_if()` shows one column under another's name once its capture is replaced](view_of_what_if_swaps_columns_when_its_capture_is_replaced.md) |  |
-| [A function in the string of `what_if()` in a view goes over to a later overload](view_over_what_if_takes_a_later_overload.md) | That refusal. `sources` has no form without strings. |
+| [A function in the string of `what_if()` in a view goes over to a later overload](view_over_what_if_takes_a_later_overload.md) | That refusal. `sources` has no form without strings, but its string may name a scenario that calls the function. |
 | [Under `DMY`, a view that casts `'01/04/2026'` gives 4 January](view_reads_the_month_first_under_dmy.md) | Under `DMY`, a view over texts that do have the month first is refused too. |
 | [A view of `COMPARE STEPWISE` shows a statement with one space more](view_shows_a_statement_with_another_space.md) |  |
 | [A view with a list of names over `TABLE what_if(…)` swaps its columns](view_with_names_over_table_what_if_swaps_columns.md) |  |
