@@ -8,7 +8,7 @@ By a model that wrote none of the code. On the last program, 7f3f2533, every run
 Comparisons with PostgreSQL found thirteen bugs, none of which needs a fault. One still showed there, and [is refused since 56f12cbb](bugs/view_over_what_if_takes_a_later_overload.md). The tester's own scripts are not in this repository.
 
 After that fix the first five rows below ran again on 56f12cbb, with seeds 880417 to 880419, 2880417 and 3880417, and **passed:** 35 faults, 3,957 answers, 115 refreshes and 68 kills in upgrades and restores.
-One change of the program followed, which widens the same refusal.
+One change of the program followed, which widens the same refusal. On that, 36569b4a, they passed a third time, with seeds 910233 to 910235, 2910233 and 3910233.
 
 ### What is new in the check
 
