@@ -174,7 +174,7 @@ A tester (a model) who wrote none of them found the first six stricter. Another 
 | `promises/planted/run` | Each complaint must be absent from a run without its bug. The patterns are as wide as before. |
 | `bugs/open/faults/shuffle_takes_ten_seconds_to_notice_a_fault.py` | It cuts a link where it paused a node, since that case is mended. The bound is the same. |
 | `it/fuzz.rs` | Ways are excused by name, and a fixed seed must take "Bracketed" and "the day of". None of 1,290 cases took "the hour of". "Did without" depends on a race. |
-| `bugs/open/faults/writes_crawl_beside_a_mild_loss.py` | It loses 9% and not 6%, and shows below 85% of the control's commits and not below half. |
+| `bugs/long/faults/writes_crawl_beside_a_mild_loss.py` | It loses 9% and not 6%, and shows below 85% of the control's commits and not below half. |
 | `formats/unrecorded-calls.slt`, `formats/other-columns.slt` | Five views and a scenario that had to get `55000` must give what 0.4 and 0.2.3 answer from the same folders. |
 | `rights::a_key_is_chosen_under_all_only_where_that_is_proved_harmless` | Only new cases differ from their first drafts. Three expected that a fee may be scaled where it breaks the ties of a `LIMIT` and is not summed. The rule cannot tell that fee from an id, so one now expects the refusal, and two leave the fee out. That is weaker than the drafts. No older case has changed. |
 | `it/backups.rs`, `session`'s `overlaps.rs` | Eight messages that write and then back up or restore have a `COMMIT` between the two, [which they now need](bugs/failed_backup_or_restore_commits_the_rest_of_its_message.md). No assertion has changed. |

@@ -1,7 +1,7 @@
 """P53: no node is a bottleneck for a hot group, and no scenario is slower than its rerun.
 
 Here every call falls into one group, on five nodes. The measure is the processor time of each node, which other work on the machine
-changes little. What a capture costs is a known issue: see `bugs/open/slow/costs_pass_their_bounds.py`, which is its expected failure
+changes little. What a capture costs is a known issue: see `bugs/long/slow/costs_pass_their_bounds.py`, which is its expected failure
 and measures memory too. So it is only printed.
 """
 from lab import *

@@ -12,7 +12,7 @@ The revenue of four million calls as one total, on five nodes, cost 19 queries i
 
 **Fix.** None has been tried in this version, which changes nothing for speed.
 
-**Test.** `bugs/open/slow/costs_pass_their_bounds.py`. Those figures are of 0.2, and many cases have become cheaper. Of 20 that passed a bound then, 3 did on 0.4.0, in one run on a busy machine.
+**Test.** `bugs/long/slow/costs_pass_their_bounds.py`. Those figures are of 0.2, and many cases have become cheaper. Of 20 that passed a bound then, 3 did on 0.4.0, in one run on a busy machine.
 The script's first two seeds are now within their bounds or just at them, so it has two more: a capture of 12.3 times its query, and a scenario that takes twice its rerun. What needs 200 machines has no test.
 
 **Cost.** None.

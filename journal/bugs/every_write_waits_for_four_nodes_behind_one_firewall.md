@@ -14,6 +14,6 @@ are marked down. That is a new agreement among the nodes, whose mistakes take so
 
 **Way round.** Open the ports, or stop those nodes.
 
-**Test.** `bugs/open/faults/every_write_waits_for_four_nodes_behind_one_firewall.py`.
+**Test.** `bugs/long/faults/every_write_waits_for_four_nodes_behind_one_firewall.py`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ Found by: the promise check
 
 **Way round.** Start, add or retire a node. Seven nodes can replace two voters by themselves.
 
-**Test.** `bugs/open/faults/five_nodes_with_two_down_refuse_writes.py`.
+**Test.** `bugs/long/faults/five_nodes_with_two_down_refuse_writes.py`.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ That id is what keeps a node from deleting its files on the word of another clus
 
 **Way round.** Move one node at a time with `--moved-from`, or back up and restore.
 
-**Test.** `bugs/open/faults/folders_do_not_start_at_new_addresses.py`.
+**Test.** `bugs/long/faults/folders_do_not_start_at_new_addresses.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by: a tester (a model)
 
 **Fix.** None was built. The marked log could count as present, but the mark does not say that the recovery which set it had every log. An unattended one could then finish an operator's that gave changes up.
 
-**Test.** `bugs/open/faults/interrupted_cluster_up_never_comes_up_again.py`.
+**Test.** `bugs/long/faults/interrupted_cluster_up_never_comes_up_again.py`.
 
 **Cost.** None.

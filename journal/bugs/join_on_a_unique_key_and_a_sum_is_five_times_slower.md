@@ -11,6 +11,6 @@ Found by: a tester (a model) of the later fixes to questions and joins
 **Fix.** Going by the estimate of pairs left skewed joins quadratic. It should be left out only where a key is known to be unique.
 No table's key is: the planner does not read constraints, and `distinct` is an estimate. An error of 2% in a million rows can hide one value with 400 million pairs.
 
-**Test.** `bugs/open/slow/join_on_a_unique_key_and_a_sum_is_five_times_slower.py`.
+**Test.** `bugs/long/slow/join_on_a_unique_key_and_a_sum_is_five_times_slower.py`.
 
 **Cost.** None.

@@ -17,6 +17,6 @@ What can be bounded is: a fault is noticed in half a second, and a shuffle loses
 ([large_scenario_waits_for_two_paused_nodes](large_scenario_waits_for_two_paused_nodes.md)). A gather still loses all that the node had done in that stage. Gathering in rounds
 would make a late loss cheaper, but not an early one, so the exception would stay. It has not been tried.
 
-**Test.** `bugs/open/faults/long_scenario_redoes_a_lost_nodes_share.py`.
+**Test.** `bugs/long/faults/long_scenario_redoes_a_lost_nodes_share.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by: a tester (a model) of the clients and the operator's tools
 
 **Fix.** None was built. A question without strings could do with one path, but it may reach a call through a view or a named scenario, also a renamed one. A path that is wrongly left out would record wrong columns for good.
 
-**Test.** `bugs/open/slow/migration_binds_every_view_twice_for_each_schema.py`.
+**Test.** `bugs/long/slow/migration_binds_every_view_twice_for_each_schema.py`.
 
 **Cost.** None.

@@ -28,7 +28,7 @@ So at some moment of each commit, one must refuse, or give that promise up, or h
 take back, such as a sixth node or a counter in hardware. We refuse. The proof does not say how long that moment is.
 Ours lasts from the proposal to its enactment.
 
-**Test.** `bugs/open/faults/name_unreadable_after_power_cut.py` still shows. The listings:
+**Test.** `bugs/long/faults/name_unreadable_after_power_cut.py` still shows. The listings:
 `simulation::forgetting::a_snapshot_that_was_taken_in_doubt_can_be_read_once_that_is_settled`.
 
 **Cost.** None.

@@ -24,6 +24,6 @@ Erasure was tried by hand, on three voters with etcd 3.4, searching their folder
 So it can be done, but it was not made a part of `PURGE`. It writes more to each voter than the 384 MiB that a disk reserves for the catalog, on all of them at once, and voters whose disks fill stop the cluster.
 Nor does it reach a voter that is down, or a log that was set aside. An idle cluster of three wrote 3.3 kB of log a second, at which rate the text leaves the logs by itself in 27 to 33 hours. That was reckoned, not waited for.
 
-**Test.** `bugs/open/security/old_failure_texts_stay_in_the_voters_files.py`. For the warning, `a_failure_of_version_0_2_is_not_said_to_have_left_the_files_of_etcd` in `cluster/src/simulation/catalogs.rs`.
+**Test.** `bugs/long/security/old_failure_texts_stay_in_the_voters_files.py`. For the warning, `a_failure_of_version_0_2_is_not_said_to_have_left_the_files_of_etcd` in `cluster/src/simulation/catalogs.rs`.
 
 **Cost.** The first purge in such a cluster ends with `WI004`, whichever table the failure was about. A purge reads each failure that it cuts once more.

@@ -12,6 +12,6 @@ Found by: not recorded
 
 **Way round.** Run `whatif cluster recover`, which loses nothing.
 
-**Test.** `bugs/open/faults/power_cut_without_one_voter_takes_an_operator.py`.
+**Test.** `bugs/long/faults/power_cut_without_one_voter_takes_an_operator.py`.
 
 **Cost.** None.

@@ -39,7 +39,7 @@ Nor is it the only one. The voters' nodes could promise in memory that nothing i
 promise when it starts. That would be a second kind of lease, on which the freshness of every answer would rest. It has not been tried: a recovery from one voter would have to wait out
 the promises of nodes that it cannot reach.
 
-**Test.** `bugs/open/faults/reads_stop_while_every_disk_stays_full.py`. It once said that the bug was gone, since each of its clients gave up at its first
+**Test.** `bugs/long/faults/reads_stop_while_every_disk_stays_full.py`. It once said that the bug was gone, since each of its clients gave up at its first
 error, and the first voters' exits could end the entries before the third voter's snapshot. They now go on until a read is refused, or for 60,000 entries.
 In one run the bug showed after 13,580. Without full disks, reads went on through 60,094.
 

@@ -10,4 +10,4 @@ Found by: the test that was deleted with the former evaluator
 
 **Fix.** None has been tried. The coordinator could keep each stage's gathered baseline, and ask the named shards for their rows before and after.
 
-**Test.** `bugs/open/slow/scenario_that_names_a_key_asks_every_shard.py`.
+**Test.** `bugs/long/slow/scenario_that_names_a_key_asks_every_shard.py`.

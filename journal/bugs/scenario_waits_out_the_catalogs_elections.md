@@ -40,6 +40,6 @@ log, a lease is counted on its holder's clock, and marks go by terms.
 to the peer port of the voter with the longest log. Slow syncs then caused no election. Of 15 trials ten waited under 1.3 s, but two still waited over 2 s. It was not built into the nodes.
 That message is etcd's private protocol, and skips the pre-vote which keeps a cut-off voter from unseating a sound leader. The script saw all voters at once, while the nodes would first have to agree.
 
-**Test.** `bugs/open/faults/scenario_waits_out_the_catalogs_elections.py`.
+**Test.** `bugs/long/faults/scenario_waits_out_the_catalogs_elections.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by: a tester (a model) of the later fixes to questions and joins
 
 **Fix.** None was built. `among` could take its keys from the join's right side alone, and so not copy the left. But it would then compute on keys that the question never reaches, which can fail, and is slow for a large table.
 
-**Test.** `bugs/open/slow/trace_of_a_chain_of_joins_takes_exponential_time.py`.
+**Test.** `bugs/long/slow/trace_of_a_chain_of_joins_takes_exponential_time.py`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ Found by: not recorded
 ballast either, so a program that takes 8 GiB in a second stops its catalog [in any case](reads_stop_while_every_disk_stays_full.md).
 It takes three full disks, which is past two faults, and the voters return on their own logs as soon as there is room.
 
-**Test.** `bugs/open/faults/voters_without_room_ahead_outgrow_a_log_file.py`. For the part that is mended, `bugs/timed/voters_on_short_disks_hold_room_ahead.py`.
+**Test.** `bugs/long/faults/voters_without_room_ahead_outgrow_a_log_file.py`. For the part that is mended, `bugs/timed/voters_on_short_disks_hold_room_ahead.py`.
 
 **Cost.** None.

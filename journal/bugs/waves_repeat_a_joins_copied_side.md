@@ -20,5 +20,5 @@ Each sends the join's whole other side again, and takes its turn among long work
 
 **Way round.** Join on the distribution key.
 
-**Test.** `bugs/open/slow/waves_repeat_a_joins_copied_side.py` counts a smaller join's bytes on three nodes: 4.4 MB at once, and 9.3 MB in waves.
+**Test.** `bugs/long/slow/waves_repeat_a_joins_copied_side.py` counts a smaller join's bytes on three nodes: 4.4 MB at once, and 9.3 MB in waves.
 With the copied table replicated they are 1.9 and 2.0 MB, which bears out the cause. A wave's size goes by the node's memory. So with the default on a large machine the script saw only 4.9 MB, and it now gives each node 1 GiB. The recorder's bound and settings are unchanged.

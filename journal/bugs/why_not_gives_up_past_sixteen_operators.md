@@ -12,6 +12,6 @@ Found by: TPC-DS, and the fuzzer
 
 **Way round.** Pin conditions with `EXCEPT`.
 
-**Test.** `bugs/open/refused/why_not_gives_up_past_sixteen_operators.py`.
+**Test.** `bugs/long/refused/why_not_gives_up_past_sixteen_operators.py`.
 
 **Cost.** None.

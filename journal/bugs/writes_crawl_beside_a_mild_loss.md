@@ -12,6 +12,6 @@ Found by: a tester (a model) of the mends of the cluster
 
 **Way round.** Mend the network, or stop that node.
 
-**Test.** `bugs/open/faults/writes_crawl_beside_a_mild_loss.py`.
+**Test.** `bugs/long/faults/writes_crawl_beside_a_mild_loss.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by: the promise check
 
 **Fix.** None. Acknowledging on four voters would leave a catalog that does not survive two more losses.
 
-**Test.** `bugs/open/slow/writes_wait_for_a_limping_voter.py`. `bugs/checks/writes_beside_a_node_that_stops_or_limps.py` bounds the wait.
+**Test.** `bugs/long/slow/writes_wait_for_a_limping_voter.py`. `bugs/checks/writes_beside_a_node_that_stops_or_limps.py` bounds the wait.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ each took 3 s to vote, and there is one at a time.
 
 **Fix.** None yet. To acknowledge with four voters would save one learner's time, but the catalog would then not survive two more losses at once.
 
-**Test.** `bugs/open/slow/writes_wait_for_successors_of_paused_voters.py`.
+**Test.** `bugs/long/slow/writes_wait_for_successors_of_paused_voters.py`.
 
 **Cost.** None.

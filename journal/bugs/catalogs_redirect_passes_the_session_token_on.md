@@ -1,0 +1,14 @@
+# A listed SigV4 catalog that redirects has the node's AWS session token sent to a host that the credentials file does not list
+
+State: open
+Class: security
+Found by: a tester of 0.6 (a model)
+
+**How it showed.** The catalog answers 307. The other server gets `x-amz-security-token` with each request, and its answer is believed.
+
+**Cause.** crates/lake/src/rest_catalog/mod.rs, `client`, follows redirects, and reqwest strips only `Authorization` when the host changes. Mended once the
+token stays at home, whether the redirect is then followed or refused. Both servers are this script's own, and the keys are made up.
+
+**Fix.** None yet.
+
+**Test.** `bugs/open/security/catalogs_redirect_passes_the_session_token_on.py`, which is expected to fail.

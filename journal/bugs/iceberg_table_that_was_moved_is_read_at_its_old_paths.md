@@ -1,0 +1,15 @@
+# After an Iceberg table is moved to another folder, a node that has read it goes on reading the old files, and fails for good once they are deleted
+
+State: open
+Class: refused
+Found by: a tester of 0.6 (a model)
+
+**How it showed.** The table is moved as `rewrite_table_path` and `register_table` do it: new paths, the same uuid and snapshot. The catalog names the new
+metadata, and the node reads that. But every query gets 58P01 for the old file, also after DROP TABLE and CREATE, until a restart or the next commit.
+
+**Cause.** crates/lake/src/formats/iceberg/mod.rs, `identity`, has no path in it, and crates/lake/src/lakes.rs, `read_in`, reuses a reading of the same
+identity.
+
+**Fix.** None yet.
+
+**Test.** `bugs/open/refused/iceberg_table_that_was_moved_is_read_at_its_old_paths.py`, which is expected to fail.

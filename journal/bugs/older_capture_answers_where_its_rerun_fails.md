@@ -1,0 +1,16 @@
+# After the upgrade from 0.5, a capture answers a scenario on which its own rerun, a new capture and PostgreSQL fail
+
+State: open
+Class: wrong
+Found by: a tester of 0.6 (a model)
+
+**How it showed.** No doubt is shown. A scenario makes a divisor 0 in a row of a `MATERIALIZED` query that the answer does not need. The older capture gives a
+sum, the rest 22012.
+
+**Cause.** `bind_again` in crates/migrate/src/captures.rs compares plans by `is_kept_form` (crates/capture/src/meaning.rs), which first strips their side
+checks. So `carry_over` keeps the terms, which have none, and gives no doubt. `EARLIER` names the program of version 0.5. A rerun with a notice, or terms that
+are made again, both mend it.
+
+**Fix.** None yet.
+
+**Test.** `bugs/long/wrong/older_capture_answers_where_its_rerun_fails.py`, which is expected to fail.

@@ -1,0 +1,14 @@
+# If a capture of invoices has their lines as JSON, the sum of its totals under a price cut takes 14 to 20 times its rerun
+
+State: open
+Class: slow
+Found by: a tester of 0.6 (a model)
+
+**How it showed.** 1 to 2 s each time, for a rerun of 0.1 s. The SELECT reads only `total`. Without the JSON column the scenario takes 0.002 s.
+
+**Cause.** a circuit (crates/circuit) computes every column of the capture, read or not. EXPLAIN ANALYZE has 1.6 s in the part that runs jsonb_build_object for
+225,000 rows, on one node. A rerun drops the unread column, and spreads the rest.
+
+**Fix.** None yet.
+
+**Test.** `bugs/long/slow/scenario_builds_json_that_nobody_reads.py`, which is expected to fail.

@@ -1,0 +1,14 @@
+# A correlated subquery or a function in a recursion's step makes all its rounds, the seed too, come sorted by value
+
+State: open
+Class: wrong
+Found by: a tester of 0.6 (a model)
+
+**How it showed.** The seed is sorted by priority, and LIMIT 1 takes account 1 for account 3. Control: a constant in the place of the subquery.
+
+**Cause.** order_of_recursion in language/src/build/inherit.rs hands the seed's order on only if goes_row_by_row. A subquery that is decorrelated over a domain
+reads the last round twice, and one with a LIMIT becomes a window, so RowByRow::of in algebra/src/recursion/partition.rs gives up.
+
+**Fix.** None yet.
+
+**Test.** `bugs/open/wrong/subquery_in_a_recursive_step_loses_the_seeds_order.py`, which is expected to fail.

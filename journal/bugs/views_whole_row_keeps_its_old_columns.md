@@ -1,0 +1,14 @@
+# A view's to_jsonb(p) lacks a column that is added later, and has a renamed one under its old key
+
+State: open
+Class: wrong
+Found by: a tester of 0.6 (a model)
+
+**How it showed.** In PostgreSQL a whole row is the table's row of today. {"id": 1, "fee": 10} for {"id": 1, "price": 10, "tax": 2}. Control: the view before
+the table is altered.
+
+**Cause.** tables/src/write_out.rs writes a view's table out with the columns that it had, which is right for a * and not for a whole row.
+
+**Fix.** None yet.
+
+**Test.** `bugs/open/wrong/views_whole_row_keeps_its_old_columns.py`, which is expected to fail.
