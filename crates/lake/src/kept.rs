@@ -54,6 +54,10 @@ fn differ(a: &Value, b: &Value) -> bool {
 
 /// Fails if a field says more than the value of this type that has been read from it.
 pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
+    if let Some(member) = ty.member() {
+        let members = exact::array_members(&String::from_utf8_lossy(field))?;
+        return members.iter().flatten().try_for_each(|text| check_text(text.as_bytes(), member, order));
+    }
     check_places(field, ty)?;
     let field = field.trim_ascii();
     let has_only_a_clock = || field.iter().skip(11).all(|byte| b"0123456789:.".contains(byte));
@@ -114,17 +118,20 @@ fn needed_by(text: &str, ty: Type, order: DateOrder) -> Option<Type> {
 
 /// Fails if another program's values are not those that have been `read` from them.
 pub fn check_foreign(array: &dyn Array, read: &Vector, order: DateOrder) -> Result<()> {
+    if array.data_type().is_nested() {
+        return Vector::foreign_parts(array)?.iter().try_for_each(|part| match read.ty.member() {
+            Some(member) if !member.is_nested() => {
+                check_foreign(part, &Vector::from_foreign_in(part, member, order)?, order)
+            }
+            _ => check_in_json(part),
+        });
+    }
     if read.ty != Type::Text && is_text(array.data_type()) {
         let texts = Vector::from_foreign(array, Type::Text)?;
         let mut texts = (0..array.len()).filter_map(|row| texts.value(row).to_text(Type::Text));
         return texts.try_for_each(|text| check_text(text.as_bytes(), read.ty, order));
     }
-    if let DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Time64(TimeUnit::Nanosecond) = array.data_type() {
-        let nanos = arrow::compute::cast(array, &DataType::Int64).map_err(Error::internal)?;
-        if nanos.as_primitive::<Int64Type>().iter().flatten().any(|nanos| nanos % 1000 != 0) {
-            return Err(nanoseconds_refusal());
-        }
-    }
+    check_nanoseconds(array)?;
     let is_widened = read.ty.is_float() && matches!(array.data_type(), DataType::Float16 | DataType::Float32);
     let Some(wide) = wider(read.ty).filter(|_| !is_widened && *array.data_type() != read.ty.arrow()) else {
         return Ok(());
@@ -135,6 +142,22 @@ pub fn check_foreign(array: &dyn Array, read: &Vector, order: DateOrder) -> Resu
     let given = Vector::from_foreign_in(array, wide, order)?;
     let is_changed = (0..array.len()).any(|row| differ(&stored.value(row), &given.value(row)));
     if is_changed { Err(refusal(read.ty, wide)) } else { Ok(()) }
+}
+
+/// JSON keeps every value but a time's nanoseconds.
+fn check_in_json(array: &dyn Array) -> Result<()> {
+    check_nanoseconds(array)?;
+    Vector::foreign_parts(array)?.iter().try_for_each(|part| check_in_json(part))
+}
+
+fn check_nanoseconds(array: &dyn Array) -> Result<()> {
+    if let DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Time64(TimeUnit::Nanosecond) = array.data_type() {
+        let nanos = arrow::compute::cast(array, &DataType::Int64).map_err(Error::internal)?;
+        if nanos.as_primitive::<Int64Type>().iter().flatten().any(|nanos| nanos % 1000 != 0) {
+            return Err(nanoseconds_refusal());
+        }
+    }
+    Ok(())
 }
 
 fn is_exact(ty: &DataType) -> bool {

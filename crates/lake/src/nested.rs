@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, NullArray, StructArray, make_array};
-use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::datatypes::{DataType, Field, FieldRef, TimestampMicrosecondType};
 use exact::{Error, Result, Type};
 use itertools::Itertools;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 
 use crate::parquet_file::malformed;
+use crate::scan::converted;
 
 /// What a column's values are made of.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,12 +49,12 @@ impl Layout {
         }
     }
 
-    /// A file's values, with the fields that their structs have today.
+    /// A file's values, with the fields and the types that their structs have today.
     pub fn as_today(&self, array: &ArrayRef) -> Result<ArrayRef> {
         use DataType::{FixedSizeList, LargeList, List, Map, Null, Struct};
         match (self, array.data_type()) {
-            (Layout::Plain(_), own) if !own.is_nested() => Ok(array.clone()),
             (_, Null) => Ok(array.clone()),
+            (Layout::Plain(ty), own) if !own.is_nested() => widened(array, *ty),
             (Layout::List(member), List(_) | LargeList(_) | FixedSizeList(..)) => {
                 with_parts(array, &mut |_, members| member.as_today(members))
             }
@@ -91,6 +92,17 @@ impl Layout {
             (_, other) => Err(malformed(format_args!("the file has the type {other} where the table has another"))),
         }
     }
+}
+
+/// A leaf as a column of this type would have it, though still as a file's array. The other types spell a value alike in every width.
+fn widened(leaf: &ArrayRef, ty: Type) -> Result<ArrayRef> {
+    Ok(match ty {
+        Type::Float8 | Type::Timestamp | Type::Decimal { precision: Some(_), .. } => converted(leaf, ty)?,
+        Type::Timestamptz => {
+            Arc::new(converted(leaf, ty)?.as_primitive::<TimestampMicrosecondType>().clone().with_timezone_utc())
+        }
+        _ => leaf.clone(),
+    })
 }
 
 /// The fields that a type is made of. A map has one, which is a struct of a key and a value.

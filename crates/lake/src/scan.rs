@@ -185,7 +185,7 @@ impl OpenFile {
     }
 }
 
-fn converted(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
+pub(crate) fn converted(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
     match array.data_type() {
         same if *same == ty.arrow() && (ty.is_integer() || ty == Type::Bool) => Ok(array.clone()),
         DataType::Utf8View if ty == Type::Text && !may_have_nul(array.as_string_view()) => Ok(array.clone()),

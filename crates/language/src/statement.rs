@@ -366,7 +366,8 @@ pub struct CopyOptions {
     pub format: Format,
     pub header: Header,
     pub delimiter: u8,
-    pub null: String,
+    /// The text that stands for NULL. JSON has none, unless it is given.
+    pub null: Option<String>,
     pub quote: u8,
     pub escape: u8,
     pub encoding: String,

@@ -57,6 +57,7 @@ impl CopyIn {
             Format::Binary => crate::binary::read(pieces, load.target.clone()),
             Format::Parquet => crate::files::sent::read_parquet(pieces, load.target.clone()),
         };
+        let batches = crate::totals::watched(batches, options.format, load.target.clone(), "the data".into());
         let absorbing =
             loader.dataflow.node.pools.of(Priority::Bulk).spawn(load.clone().absorb(loader.clone(), batches, None));
         let columns = load.target.positions.len();

@@ -10,18 +10,28 @@ use super::foreign::{convert, nearest};
 use crate::nested::{json_of, json_string, written};
 use crate::{Code, Dates, Error, Result, Type, Value, Vector};
 
+impl Vector {
+    /// What these rows of a foreign array are made of: the members of lists, the entries of maps, or the fields of structs.
+    pub fn foreign_parts(array: &dyn Array) -> Result<Vec<ArrayRef>> {
+        Ok(match lists(array)? {
+            Some((inside, _)) => vec![inside],
+            None => array.as_struct_opt().map_or(vec![], |whole| whole.columns().to_vec()),
+        })
+    }
+}
+
 /// From an array of one of Arrow's nested types.
 pub(super) fn read(array: &dyn Array, ty: Type, dates: Dates) -> Result<Vector> {
     let values: Vec<Value> = match (ty.member(), lists(array)?) {
         (Some(member), Some((inside, ranges))) if !matches!(array.data_type(), DataType::Map(..)) => {
             let members = match member {
-                Type::Json | Type::Jsonb if !is_text(inside.data_type()) => of_json(&inside, member)?,
+                Type::Json | Type::Jsonb if !is_text(inside.data_type()) => of_json(&inside, member, dates)?,
                 _ => Vector::from_foreign_in(&inside, member, dates)?,
             };
             let value = |range: Range<usize>| Value::array(range.map(|row| members.value(row)), member);
             ranges.into_iter().map(|range| range.map_or(Ok(Value::Null), value)).try_collect()?
         }
-        (None, _) if ty.is_nested() => return of_json(array, ty),
+        (None, _) if ty.is_nested() => return of_json(array, ty, dates),
         _ => {
             let message = format!("a column of type {} cannot hold the file's {}", ty.name(), array.data_type());
             return Err(Error::new(Code::TYPE_MISMATCH, message).with_hint("A column of type jsonb can."));
@@ -34,9 +44,9 @@ fn is_text(ty: &DataType) -> bool {
     matches!(ty, DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View)
 }
 
-fn of_json(array: &dyn Array, ty: Type) -> Result<Vector> {
+fn of_json(array: &dyn Array, ty: Type, dates: Dates) -> Result<Vector> {
     let value = |json: Option<String>| json.map_or(Ok(Value::Null), |json| Value::parse(&json, ty));
-    Ok(Vector::from_values(&json(array)?.into_iter().map(value).collect::<Result<Vec<_>>>()?, ty))
+    Ok(Vector::from_values(&json(array, dates)?.into_iter().map(value).collect::<Result<Vec<_>>>()?, ty))
 }
 
 /// The members of some lists, or the entries of maps, and which of them each row has.
@@ -64,12 +74,12 @@ fn lists(array: &dyn Array) -> Result<Option<Lists>> {
 }
 
 /// Each row as JSON, with its values as `to_json` writes them.
-fn json(array: &dyn Array) -> Result<Vec<Option<String>>> {
+fn json(array: &dyn Array, dates: Dates) -> Result<Vec<Option<String>>> {
     let shown = |json: &'_ Option<String>| json.clone().unwrap_or_else(|| "null".into());
     if let Some((inside, ranges)) = lists(array)? {
         let (parts, [open, close]): (Vec<String>, _) = match array.data_type() {
             DataType::Map(..) => {
-                let [keys, values] = [0, 1].map(|place| json(inside.as_struct().column(place)));
+                let [keys, values] = [0, 1].map(|place| json(inside.as_struct().column(place), dates));
                 let key = |key: String| {
                     if written::kind(&key) == crate::nested::code::Kind::String { key } else { json_string(&key) }
                 };
@@ -82,15 +92,15 @@ fn json(array: &dyn Array) -> Result<Vec<Option<String>>> {
                     ['{', '}'],
                 )
             }
-            _ => (json(&inside)?.iter().map(shown).collect(), ['[', ']']),
+            _ => (json(&inside, dates)?.iter().map(shown).collect(), ['[', ']']),
         };
         return Ok(ranges.into_iter().map(|range| Some(format!("{open}{}{close}", parts[range?].join(",")))).collect());
     }
     match array.data_type() {
         DataType::Null => Ok(vec![None; array.len()]),
-        DataType::Dictionary(_, values) => json(&convert(array, values)?),
+        DataType::Dictionary(_, values) => json(&convert(array, values)?, dates),
         DataType::Struct(fields) => {
-            let columns: Vec<_> = array.as_struct().columns().iter().map(|column| json(column)).try_collect()?;
+            let columns: Vec<_> = array.as_struct().columns().iter().map(|column| json(column, dates)).try_collect()?;
             let keys = fields.iter().map(|field| json_string(field.name())).collect_vec();
             let pairs =
                 |row: usize| keys.iter().zip(&columns).map(move |(key, of)| format!("{key}:{}", shown(&of[row])));
@@ -101,7 +111,7 @@ fn json(array: &dyn Array) -> Result<Vec<Option<String>>> {
         own => {
             let values = nearest(array)?;
             let ty = if matches!(own, DataType::Timestamp(_, Some(_))) { Type::Timestamptz } else { values.ty };
-            let json = |value: Value| (!value.is_null()).then(|| json_of(&value, ty, Dates::default())).transpose();
+            let json = |value: Value| (!value.is_null()).then(|| json_of(&value, ty, dates)).transpose();
             values.values().map(json).collect()
         }
     }

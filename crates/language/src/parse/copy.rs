@@ -20,7 +20,7 @@ const ONLY_FROM: [&str; 9] = [
 ];
 const ONLY_CSV: [&str; 4] = ["escape", "force_not_null", "force_null", "quote"];
 const NOT_BINARY: [&str; 5] = ["decimal_separator", "delimiter", "header", "null", "skip"];
-const NOT_JSON: [&str; 4] = ["decimal_separator", "delimiter", "header", "null"];
+const NOT_JSON: [&str; 3] = ["decimal_separator", "delimiter", "header"];
 const NOT_PARQUET: [&str; 2] = ["decimal_separator", "skip"];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -100,7 +100,7 @@ impl Reader<'_> {
 
     fn copy_options(given: GivenOptions, direction: Direction) -> Result<CopyOptions> {
         let format = given.format.unwrap_or(Format::Text);
-        let (delimiter, null) = if format == Format::Csv { (b',', "") } else { (b'\t', "\\N") };
+        let delimiter = if format == Format::Csv { b',' } else { b'\t' };
         let (delimiter, quote) = (given.delimiter.unwrap_or(delimiter), given.quote.unwrap_or(b'"'));
         let header = given.header.unwrap_or(Header::Absent);
         for Name { text: name, position, .. } in &given.names {
@@ -117,6 +117,7 @@ impl Reader<'_> {
                 name if format == Format::Parquet && NOT_PARQUET.contains(&name) => "for text and CSV",
                 name if format == Format::Binary && NOT_BINARY.contains(&name) => "for text and CSV",
                 name if format == Format::Json && NOT_JSON.contains(&name) => "for text and CSV",
+                "null" if format == Format::Json && direction == Direction::To => "for text and CSV",
                 "fill_missing" if !matches!(format, Format::Parquet | Format::Json) && header != Header::ByName => {
                     "for Parquet, or with HEADER BY NAME"
                 }
@@ -131,7 +132,11 @@ impl Reader<'_> {
             let message = format!("COPY delimiter cannot be \"{}\"", char::from(delimiter));
             return Err(Error::new(Code::BAD_ARGUMENT, message));
         }
-        let null = given.null.unwrap_or_else(|| null.to_owned());
+        let null = given.null.or_else(|| match format {
+            Format::Csv => Some(String::new()),
+            Format::Json => None,
+            _ => Some("\\N".into()),
+        });
         Ok(CopyOptions {
             format,
             header,

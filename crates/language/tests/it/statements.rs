@@ -117,7 +117,7 @@ fn copy_takes_old_and_new_options() {
         };
         let given = copy.options;
         assert_eq!(
-            (given.format, given.header, given.delimiter, &*given.null),
+            (given.format, given.header, given.delimiter, given.null.as_deref().unwrap()),
             (Format::Csv, language::Header::Present, b';', "x")
         );
     }

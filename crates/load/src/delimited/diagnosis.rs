@@ -139,7 +139,7 @@ pub(crate) fn is_figure(text: &str) -> bool {
         && (is_bare || Shape::of(text.trim()) != Shape::Of(Type::Text) || is_date(text))
 }
 
-fn is_date(text: &str) -> bool {
+pub(crate) fn is_date(text: &str) -> bool {
     [DateOrder::MonthFirst, DateOrder::DayFirst].iter().any(|order| order.read(text, Type::Timestamp).is_ok())
 }
 

@@ -35,7 +35,7 @@ impl Dialect {
             Format::Csv => Some(Quoting { quote: options.quote, escape: options.escape }),
             Format::Parquet | Format::Binary | Format::Json => return None,
         };
-        Some(Dialect { delimiter: options.delimiter, null: options.null.clone(), quoting, line_end: b'\n' })
+        Some(Dialect { delimiter: options.delimiter, null: options.null.clone()?, quoting, line_end: b'\n' })
     }
 
     /// Ends lines as the first record of this text does.

@@ -3,7 +3,7 @@
 //! Input arrives cut anywhere. It is made UTF-8 ([`decoding`]), and cut into chunks of whole records, for which only
 //! their ends are looked for ([`chunks`]). The first chunk tells which field is which column ([`header`]). Then chunks can
 //! be parsed on any thread, in any order ([`records`]). If that fails, [`diagnosis`] looks for the options that were meant.
-//! [`outline`] does so for a table that is yet to be made, and [`totals`] tells of a last line that is probably no row.
+//! [`outline`] does so for a table that is yet to be made.
 
 mod chunks;
 mod decoding;
@@ -13,7 +13,6 @@ mod fields;
 mod header;
 mod outline;
 mod records;
-mod totals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,11 +24,10 @@ use language::CopyOptions;
 
 use self::chunks::{Chunk, Splitter};
 pub(crate) use self::decoding::{BAD_ENCODING, Pieces, decoded, encoding_named, not_in};
-pub(crate) use self::diagnosis::{is_figure, stands_for_null, way_to_read};
+pub(crate) use self::diagnosis::{is_date, is_figure, stands_for_null, way_to_read};
 pub use self::dialect::Dialect;
 pub(crate) use self::header::Headings;
 use self::records::Layout;
-use self::totals::Totals;
 use crate::loader::{Loader, MAX_CORES};
 use crate::target::Target;
 
@@ -92,23 +90,12 @@ pub(crate) fn read(
         let rest = stream::try_unfold(splitter, async |mut splitter| {
             Ok(splitter.next().await?.map(|chunk| (chunk, splitter)))
         });
-        let (whole, cores) = (layout.clone(), node.cores.min(MAX_CORES));
+        let cores = node.cores.min(MAX_CORES);
         let parsed = stream::iter([Ok(first)]).chain(rest).map(move |chunk: Result<Chunk>| {
             let layout = layout.clone();
             node.pools.of(Priority::Bulk).spawn(async move { layout.parse(&chunk?) })
         });
-        let state = (parsed.buffered(cores).boxed(), Totals::default(), whole, paths);
-        let watched = stream::try_unfold(state, async |(mut batches, mut totals, layout, paths)| {
-            let target = &layout.columns.target;
-            let Some(batch) = batches.try_next().await? else {
-                let place = paths.first().map(|path| format!("in \"{path}\", ")).unwrap_or_default();
-                totals.notice(target).into_iter().for_each(|notice| target.remarks.note(place.clone() + &notice));
-                return Ok(None);
-            };
-            totals.add(&batch, target);
-            Ok(Some((batch, (batches, totals, layout, paths))))
-        });
-        Ok(watched.boxed())
+        Ok(parsed.buffered(cores).boxed())
     };
     opening.try_flatten_stream().boxed()
 }

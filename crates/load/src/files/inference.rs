@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use dataflow::Priority;
-use exact::{Code, Error, Result, Type};
+use exact::{Code, Error, Result, Type, Value};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use lake::files::folder_values;
@@ -15,7 +15,7 @@ use language::{CopyFrom, Format, Header, Name, Table, TableColumn};
 use statement::Call;
 
 use super::Files;
-use super::typing::Typing;
+use super::typing::{Notation, Typing};
 use crate::delimited;
 use crate::loader::Loader;
 use crate::remarks::SharedRemarks;
@@ -28,10 +28,10 @@ pub async fn infer(call: &Call, loader: &Loader, copy: &CopyFrom) -> Result<(Tab
     let inferring = async move {
         let (files, _) =
             Files::list(&loader, copy.path.as_ref().expect("only files are inferred from"), &copy.options).await?;
-        let remarks = SharedRemarks::default();
+        let (remarks, mut of_types) = (SharedRemarks::default(), vec![]);
         let in_files = match copy.options.format {
             Format::Parquet => of_parquet(&loader, &files, &copy.columns).await?,
-            Format::Json => of_json(&loader, &files, &copy.columns).await?,
+            Format::Json => of_json(&loader, &files, &copy.columns, &mut of_types).await?,
             _ => of_text(&loader, &files, &mut copy, &remarks).await?,
         };
         let target = with_folders(&copy.table.text, in_files, &files)?;
@@ -42,22 +42,31 @@ pub async fn infer(call: &Call, loader: &Loader, copy: &CopyFrom) -> Result<(Tab
             let texts = paths.iter().filter_map(|paths| paths.iter().flat_map(|path| folder_values(path)).find(is_its));
             column.ty = Shape::of_folders(&texts.map(|(_, text)| text).collect_vec()).ty();
         }
-        let mut notices = vec![remarks.take()];
         if !matches!(copy.options.format, Format::Parquet | Format::Json) {
-            let mut typings = Vec::from_iter((0..given).map(|_| Typing::new(copy.options.has_decimal_comma)));
+            let notation = if copy.options.has_decimal_comma { Notation::DecimalComma } else { Notation::DecimalPoint };
+            let mut typings = Vec::from_iter((0..given).map(|_| Typing::new(notation)));
             let all = (0..files.files.len()).collect();
             let mut batches = Arc::new(files).read_all(loader, all, Arc::new(target));
             while let Some(batch) = batches.try_next().await? {
-                for (typing, values) in typings.iter_mut().zip(&batch.columns) {
-                    (0..batch.rows).for_each(|row| typing.see(|| values.value(row)));
+                for (typing, values) in typings.iter_mut().zip(&batch.columns).filter(|(it, _)| !it.is_settled()) {
+                    for value in values.values() {
+                        if let Value::Text(text) = value {
+                            typing.see(&text);
+                        }
+                    }
                 }
             }
             for (column, typing) in table.columns.iter_mut().zip(typings) {
-                column.ty = typing.ty();
-                // Each by itself, since remarks keep only a few.
-                typing.notice(&column.name).into_iter().for_each(|notice| remarks.note(notice));
-                notices.push(remarks.take());
+                let (ty, notice) = typing.settle(&column.name)?;
+                column.ty = ty;
+                of_types.extend(notice);
             }
+        }
+        let mut notices = vec![remarks.take()];
+        // Each by itself, since remarks keep only a few.
+        for notice in of_types {
+            remarks.note(notice);
+            notices.push(remarks.take());
         }
         Ok((table, copy, notices))
     };
@@ -124,13 +133,23 @@ async fn of_parquet(loader: &Loader, files: &Files, listed: &[Name]) -> Result<V
 }
 
 /// Those that are `listed`, or else one for each key of any object.
-async fn of_json(loader: &Loader, files: &Files, listed: &[Name]) -> Result<Vec<TableColumn>> {
+async fn of_json(
+    loader: &Loader,
+    files: &Files,
+    listed: &[Name],
+    notices: &mut Vec<String>,
+) -> Result<Vec<TableColumn>> {
     let mut keys = crate::json::Keys::new(listed);
     for file in &files.files {
         let bytes = files.open(loader, file).await?.stream();
         keys.read(bytes, &files.options).await.map_err(|error| files.blame(file, error))?;
     }
-    let columns = keys.columns().map(|(name, ty)| column(&name, ty)).collect_vec();
+    let mut columns = vec![];
+    for settled in keys.columns() {
+        let (name, ty, notice) = settled?;
+        columns.push(column(&name, ty));
+        notices.extend(notice.filter(|_| ty == Type::Text));
+    }
     let none = || Error::new(Code::BAD_COPY, "the files have no key from which to tell a column");
     if columns.is_empty() { Err(none()) } else { Ok(columns) }
 }

@@ -18,6 +18,7 @@ use language::{CopyOptions, Format, Header};
 use serde::{Deserialize, Serialize};
 
 pub use self::inference::infer;
+pub(crate) use self::typing::{Notation, Typing};
 pub use self::writing::write_file;
 use crate::delimited::{self, Headings};
 use crate::loader::Loader;
@@ -131,6 +132,11 @@ impl Files {
     }
 
     pub async fn read(&self, loader: &Loader, file: &File, target: Arc<Target>) -> Result<Batches> {
+        let rows = self.rows_of(loader, file, target.clone()).await?;
+        Ok(crate::totals::watched(rows, self.options.format, target, self.origin(file)))
+    }
+
+    async fn rows_of(&self, loader: &Loader, file: &File, target: Arc<Target>) -> Result<Batches> {
         let content = self.open(loader, file).await?;
         let origin = self.origin(file);
         if self.options.format == Format::Parquet {

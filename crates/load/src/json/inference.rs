@@ -1,26 +1,31 @@
 //! The columns that `INFER` makes of objects' keys.
 
-use exact::{Code, Dates, Error, Result, Type};
+use exact::{Code, Error, Result, Type};
 use futures::TryStreamExt;
 use lake::{Shape, places_of};
 use language::{CopyOptions, Name};
 
 use super::objects::chunks;
+use super::{or_null, string_of};
 use crate::delimited::Pieces;
+use crate::files::{Notation, Typing};
 
 /// As many as a table can have.
 const MAX_KEYS: usize = 1600;
 
-/// Each key so far, with the type that holds its values unless all are null.
+/// Each key so far.
 pub(crate) struct Keys {
-    all: Vec<(String, Option<Type>)>,
+    all: Vec<(String, Values)>,
     are_listed: bool,
 }
 
 impl Keys {
     /// With no names listed, every key gets a column.
     pub fn new(listed: &[Name]) -> Keys {
-        Keys { all: listed.iter().map(|name| (name.text.clone(), None)).collect(), are_listed: !listed.is_empty() }
+        Keys {
+            all: listed.iter().map(|name| (name.text.clone(), Values::new())).collect(),
+            are_listed: !listed.is_empty(),
+        }
     }
 
     pub async fn read(&mut self, bytes: Pieces, options: &CopyOptions) -> Result<()> {
@@ -32,7 +37,7 @@ impl Keys {
                     ..error
                 };
                 for (key, json) in chunk.pairs(object).map_err(on_line)? {
-                    self.see(&key, json).map_err(on_line)?;
+                    self.see(&key, or_null(json, options.null.as_deref())).map_err(on_line)?;
                 }
             }
         }
@@ -48,27 +53,63 @@ impl Keys {
                 return Err(Error::new(Code::LIMIT_EXCEEDED, format!("the objects have more than {MAX_KEYS} keys")));
             }
             None => {
-                self.all.push((key.to_owned(), None));
+                self.all.push((key.to_owned(), Values::new()));
                 self.all.len() - 1
             }
         };
-        let own = match json.as_bytes()[0] {
-            b'n' => return Ok(()),
-            b't' | b'f' => Type::Bool,
-            b'[' | b'{' => Type::Jsonb,
-            b'"' => {
-                let text = Dates::default().read_json(json, Type::Text)?.to_text(Type::Text).unwrap_or_default();
-                Some(Shape::of(&text).ty()).filter(|ty| ty.is_moment()).unwrap_or(Type::Text)
-            }
-            _ => Some(Shape::of(json).ty()).filter(|ty| ty.is_integer()).unwrap_or(Type::Numeric),
-        };
-        let so_far = self.all[place].1.get_or_insert(own);
-        let are_strings = [*so_far, own].iter().all(|ty| ty.is_moment() || *ty == Type::Text);
-        *so_far = so_far.common(own).unwrap_or(if are_strings { Type::Text } else { Type::Jsonb });
+        self.all[place].1.see(json);
         Ok(())
     }
 
-    pub fn columns(self) -> impl Iterator<Item = (String, Type)> {
-        self.all.into_iter().map(|(name, ty)| (name, ty.unwrap_or(Type::Text)))
+    /// Each with the notice that is due.
+    pub fn columns(self) -> impl Iterator<Item = Result<(String, Type, Option<String>)>> {
+        self.all.into_iter().map(|(name, values)| values.settle(&name).map(|(ty, notice)| (name, ty, notice)))
+    }
+}
+
+/// What a key's values have been so far.
+struct Values {
+    /// Of the numbers and the strings.
+    typing: Typing,
+    has_numbers: bool,
+    has_strings: bool,
+    has_booleans: bool,
+    has_documents: bool,
+}
+
+impl Values {
+    fn new() -> Values {
+        let typing = Typing::new(Notation::Json);
+        Values { typing, has_numbers: false, has_strings: false, has_booleans: false, has_documents: false }
+    }
+
+    fn see(&mut self, json: &str) {
+        match json.as_bytes()[0] {
+            b'n' => {}
+            b't' | b'f' => self.has_booleans = true,
+            b'[' | b'{' => self.has_documents = true,
+            b'"' => {
+                self.has_strings = true;
+                self.typing.see(&string_of(json).unwrap_or_default());
+            }
+            _ => {
+                self.has_numbers = true;
+                let ty = Some(Shape::of(json).ty()).filter(|ty| ty.is_integer()).unwrap_or(Type::Numeric);
+                self.typing.see_as(json, ty);
+            }
+        }
+    }
+
+    fn settle(&self, column: &str) -> Result<(Type, Option<String>)> {
+        if self.has_documents || self.has_booleans {
+            let is_mixed = self.has_documents || self.has_numbers || self.has_strings;
+            return Ok((if is_mixed { Type::Jsonb } else { Type::Bool }, None));
+        }
+        // Programs write amounts and dates as strings. A string of mere digits is a code, or it would have been a number.
+        if !self.has_numbers && !self.typing.has_amounts_or_dates() {
+            return Ok((Type::Text, None));
+        }
+        let (ty, notice) = self.typing.settle(column)?;
+        Ok((if ty == Type::Text && self.has_numbers { Type::Jsonb } else { ty }, notice))
     }
 }

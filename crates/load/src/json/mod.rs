@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use dataflow::{Batches, Priority};
-use exact::{Code, Error, Result, Type, Value, Vector};
+use exact::{Code, Dates, Error, Result, Type, Value, Vector};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use lake::places_of;
@@ -43,8 +43,8 @@ pub(crate) fn read(
         let (in_folders, place) = (paths.clone(), target.clone());
         let chunks = chunks(bytes, &options).await?.map_err(move |error| place.refusal(error, "the data"));
         let parsed = chunks.map(move |chunk| {
-            let target = shared.clone();
-            node.pools.of(Priority::Bulk).spawn(async move { rows(&chunk?, &target) })
+            let (target, null) = (shared.clone(), options.null.clone());
+            node.pools.of(Priority::Bulk).spawn(async move { rows(&chunk?, null.as_deref(), &target) })
         });
         let in_folder = move |column: &TableColumn| {
             let mut names = in_folders.iter().flat_map(|path| lake::files::folder_values(path));
@@ -78,7 +78,7 @@ pub(crate) fn read(
 }
 
 /// The rows of some objects, and for each supplied column whether one of them has it.
-fn rows(chunk: &Chunk, target: &Target) -> Result<(Batch, Vec<bool>)> {
+fn rows(chunk: &Chunk, null: Option<&str>, target: &Target) -> Result<(Batch, Vec<bool>)> {
     let columns = target.given().collect_vec();
     let (mut fields, mut places) = (vec![vec![None; chunk.len()]; columns.len()], HashMap::new());
     let line = |row: usize| format!("line {}", chunk.line(row));
@@ -92,7 +92,7 @@ fn rows(chunk: &Chunk, target: &Target) -> Result<(Batch, Vec<bool>)> {
                 None => *places.entry(key.clone()).or_insert(column_of(key, &columns, target).map_err(refusal)?),
             };
             let Some(place) = place else { continue };
-            if fields[place][row].replace(*value).is_some() {
+            if fields[place][row].replace(or_null(value, null)).is_some() {
                 let message = format!("an object has two keys for column \"{}\"", columns[place].name);
                 return Err(refusal(Error::new(Code::BAD_COPY, message)));
             }
@@ -118,6 +118,15 @@ fn rows(chunk: &Chunk, target: &Target) -> Result<(Batch, Vec<bool>)> {
     Ok((target.whole_rows(chunk.len(), values, line)?, are_found))
 }
 
+/// A value as it is written, or JSON's null for the string that the option `NULL` names.
+fn or_null<'a>(json: &'a str, null: Option<&str>) -> &'a str {
+    if null.is_some_and(|null| string_of(json).is_some_and(|text| text == null)) { "null" } else { json }
+}
+
+fn string_of(json: &str) -> Option<String> {
+    json.starts_with('"').then(|| Dates::default().read_json(json, Type::Text).ok()?.to_text(Type::Text))?
+}
+
 /// The place of the column that a key is for, if it is for any.
 fn column_of(key: &str, columns: &[&TableColumn], target: &Target) -> Result<Option<usize>> {
     let alike = columns.iter().positions(|column| !places_of(&column.name, &[key]).is_empty()).collect_vec();
@@ -141,7 +150,8 @@ fn value(json: &str, column: &TableColumn, target: &Target) -> Result<Value> {
             ));
     }
     let value = target.rules.dates().read_json(json, column.ty)?;
-    let text = || Value::to_text(&target.rules.dates().read_json(json, Type::Text).ok()?, Type::Text);
+    let as_text = column.ty.member().and(Type::Text.array()).unwrap_or(Type::Text);
+    let text = || Value::to_text(&target.rules.dates().read_json(json, as_text).ok()?, as_text);
     let may_hold_json =
         matches!(column.ty, Type::Json | Type::Jsonb) && (json.starts_with("\"{") || json.starts_with("\"["));
     if may_hold_json && text().is_some_and(|text| Value::parse(&text, Type::Json).is_ok()) {

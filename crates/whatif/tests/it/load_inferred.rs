@@ -71,6 +71,11 @@ fn a_later_value_that_an_inferred_type_would_change_is_refused() {
         ("csv", ["'01.5e3'", "'+1.5e3'", "'01.5'"]),
         ("csv", ["-0.5", "'+1.25'", "'+125'"]),
         ("parquet", ["0.5::float8", "'1e+23'", "'9007199254740993'"]),
+        ("parquet", ["ARRAY[1, 2]", "ARRAY[20::float8]", "ARRAY[1, 2.49::float8]"]),
+        (
+            "parquet",
+            ["ARRAY[date '2026-03-01']", "ARRAY[timestamp '2026-03-02']", "ARRAY[timestamp '2026-03-02 10:30']"],
+        ),
         ("csv", ["75001", "0", "'01067'"]),
         ("csv", ["'2026-01-31 10:00'", "'2026-01-31 23:59:59.9999990'", "'2026-01-31 23:59:59.9999999'"]),
         ("csv", ["'2026-01-31 10:00Z'", "'2026-01-31T10:00:00.1234560+01'", "'2026-01-31T10:00:00.1234561+01'"]),
@@ -157,28 +162,124 @@ fn a_sound_file_gets_neither_an_error_nor_a_notice() {
     }
 }
 
+fn sheet_of(fees: &[&str]) -> String {
+    format!("plan,fee\n{}", String::from_iter(fees.iter().map(|fee| format!("a,{fee}\n"))))
+}
+
 #[test]
-fn a_notice_names_the_value_that_made_numbers_or_dates_text() {
+fn a_stray_among_numbers_or_dates_is_an_error_with_the_option_that_reads_it() {
     let mut node = Loading::start("unused integer");
     for (values, culprit, way) in [
         (["9.90", "49", "n/a"], "n/a", "NULL 'n/a'"),
         (["#N/A", "#N/A", "49"], "#N/A", "NULL '#N/A'"),
         (["9.90", "NaN", "49"], "NaN", "NULL 'NaN'"),
+        (["9.90", "-", "49"], "-", "NULL '-'"),
+        (["on request", "9.90", "on request"], "on request", "NULL 'on request'"),
         (["9.90", "\"\"", "49"], "", "FORCE_NULL"),
         (["9.90", "\"1,249.50\"", "49"], "1,249.50", "thousands"),
-        (["\"9,90\"", "\"1,5\"", "\"2,5\""], "9,90", "DECIMAL_SEPARATOR"),
+        (["\"9,90\"", "\"1,5\"", "\"2,5\""], "9,90", "DECIMAL_SEPARATOR ','"),
+        (["$9.90", "1", "2"], "$9.90", "unit"),
+        (["1", "(0.88)", "2"], "(0.88)", ""),
+        (["2026-03-01", "2026-03-02", "open"], "open", "NULL 'open'"),
+        (["13/04/2026", "2026-03-01", "2026-03-02"], "13/04/2026", "DateStyle"),
+    ] {
+        let stray = format!("has the value \\\"{culprit}\\\" among");
+        let said = inferred(&mut node, &sheet_of(&values), "HEADER,").0.replace("\\'", "'");
+        assert_says(said, &["22P02", &stray, way, "create the table"]);
+        assert_says(node.run("TABLE u"), &["42P01"]);
+        if way.ends_with('\'') {
+            inferred(&mut node, &sheet_of(&values), &format!("HEADER, {way},"));
+            assert_ne!(node.run("SELECT DISTINCT pg_typeof(fee)::text FROM u"), "text", "{values:?}");
+            assert_eq!(node.run("SELECT count(*) FROM u"), "3", "{values:?}");
+        }
+    }
+    let late = [vec!["on request"; 20_000], vec!["9.90"]].concat();
+    assert_says(inferred(&mut node, &sheet_of(&late), "HEADER,").0, &["22P02", "on request"]);
+}
+
+#[test]
+fn so_it_is_in_json() {
+    let mut node = Loading::start("unused integer");
+    let mut load = |values: &[&str], options: &str| {
+        node.write("file", String::from_iter(values.iter().map(|value| format!("{{\"fee\": {value}}}\n"))));
+        node.run("DROP TABLE IF EXISTS u");
+        let said = node.run(&format!("COPY u FROM '~/file' (FORMAT json, INFER{options}); SELECT max(fee) FROM u"));
+        said.replace("\\'", "'")
+    };
+    for (values, null, most) in [
+        ([r#""9.90""#, r#""1249.50""#, r#""n/a""#], "NULL 'n/a'", "1249.50"),
+        (["9.9", r#""1249.50""#, r#""""#], "NULL ''", "1249.50"),
+        ([r#""N/A""#, "9", "1e2"], "NULL 'N/A'", "100"),
+        ([r#""2026-03-01""#, r#""unknown""#, r#""2026-03-02""#], "NULL 'unknown'", "2026-03-02"),
+    ] {
+        assert_says(load(&values, ""), &["22P02", "fee", null]);
+        assert_eq!(load(&values, &format!(", {null}")), most);
+    }
+    assert_eq!(load(&[r#""9""#, r#""10""#, r#""01067""#], ""), "9");
+    assert_eq!(load(&[r#""1.9""#, r#""1.10""#, r#""1.2.3""#], ""), "1.9");
+    assert_eq!(load(&[r#""\\N""#], ""), r"\N");
+}
+
+#[test]
+fn a_line_of_totals_is_an_error_wherever_it_stands_and_in_every_format() {
+    let mut node = Loading::start("plan text, fee numeric");
+    for (rows, total) in [
+        ("a,9.90\nb,40.00\nTotal,49.90\n", Some(3)),
+        ("a,9.90\nb,40.00\n,49.90\n", Some(3)),
+        ("Grand total:,50\na,9.90\nb,40.00\n", Some(1)),
+        ("a,9.90\nb,40.00\nSumme 2026,49.90\n,\nPrices in euros,\n", Some(3)),
+        ("a,1.5\nb,2\nTotal north,3.5\nc,7\nTotal south,7\n", Some(5)),
+        ("a,1.5\nb,2\nSubtotal,3.5\nc,7\nSubtotal,7\n,10.5\n", Some(6)),
+        ("a,10\nb,20\nc,30\nd,60\n", None),
+        ("a,10\nb,20\nTotal Wireless,5\n", None),
+        ("a,10\n,20\n,30\n", None),
+        ("a,1\nb,2\n,3\n", None),
+    ] {
+        node.load(rows, "FORMAT csv");
+        let count = node.run("SELECT count(*) FROM t");
+        for format in ["csv, HEADER", "json", "parquet"] {
+            node.run(&format!("DROP TABLE IF EXISTS u; COPY t TO '~/out' (FORMAT {format}, OVERWRITE)"));
+            if format.starts_with("csv") {
+                node.write("out", format!("plan,fee\n{rows}"));
+            }
+            let said = node.run(&format!("COPY u FROM '~/out' (FORMAT {format}, INFER); SELECT count(*) FROM u"));
+            match total {
+                Some(row) if format.starts_with("csv") => {
+                    assert_says(said, &["22P04", &format!("row {row} is a total")])
+                }
+                Some(_) => assert_says(said, &["22P04", "is a total", "Remove that line"]),
+                None => assert_eq!(said, count, "{format}: {rows}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_notice_names_the_value_that_made_numbers_or_dates_text() {
+    let mut node = Loading::start("unused integer");
+    for (values, culprit, way) in [
         (["$9.90", "$1", "$2"], "$9.90", "unit"),
         (["9.90 EUR", "1 EUR", "2 EUR"], "9.90 EUR", "unit"),
-        (["1", "(0.88)", "2"], "(0.88)", ""),
         (["1", "on request", "2"], "on request", ""),
-        (["2026-03-01", "2026-03-02", "open"], "open", ""),
         (["2026-03-01", "46082", "2026-03-02"], "46082", ""),
         (["01/04/2026", "13/04/2026", "14/04/2026"], "01/04/2026", "DateStyle"),
+        (["10115", "01067", "n/a"], "01067", ""),
+        (["1.2", "1.2.3", "1.3"], "1.2.3", ""),
+        (["100", "100.200.300", "200"], "100.200.300", ""),
+        (["100", "A12", "200"], "A12", ""),
+        (["4917", "+4917", "555-1234"], "+4917", ""),
     ] {
-        let content = format!("plan,fee\n{}", values.map(|value| format!("a,{value}\n")).concat());
         let because = format!("column \"fee\" is text because of the value \"{culprit}\"");
-        assert_says(inferred(&mut node, &content, "HEADER,").1, &[&because, way]);
+        assert_says(inferred(&mut node, &sheet_of(&values), "HEADER,").1, &[&because, way]);
     }
     assert_says(inferred(&mut node, "a,9.90\nb,49\n", "HEADER,").1, &["\"9.90\", and is taken for the header"]);
     assert_says(inferred(&mut node, "plan,fee,\na,1,2\n", "HEADER,").1, &["no name for column 3"]);
+}
+
+#[test]
+fn no_member_of_a_list_is_rounded_in_a_text_either() {
+    let mut node = Loading::start("fees numeric(3,1)[]");
+    assert_says(node.load("\"{9.9,9.99}\"\n", "FORMAT csv, INFER"), &["42804"]);
+    assert_says(node.load(r#"{"fees": [9.9, 9.99]}"#, "FORMAT json, INFER"), &["42804"]);
+    assert_eq!(node.load(r#"{"fees": [9.90, null]}"#, "FORMAT json, INFER"), "{9.9,NULL}");
 }

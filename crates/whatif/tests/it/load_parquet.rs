@@ -119,3 +119,24 @@ fn a_parquet_file_is_read_back_whatever_its_name() {
     node.run(&format!("COPY (SELECT 7 AS n) TO '~/x.parquet.gz' ({PARQUET})"));
     assert_eq!(node.copy(&format!("FROM '~/x.parquet.gz' ({PARQUET})")), "7");
 }
+
+fn calls_at(instants: impl Array + 'static) -> Vec<u8> {
+    let field = Arc::new(Field::new("at", instants.data_type().clone(), true));
+    file(StructArray::from(vec![(field, Arc::new(instants) as ArrayRef)]), &[])
+}
+
+#[test]
+fn an_instant_in_a_struct_is_shown_in_the_sessions_zone() {
+    let mut node = Loading::start("v jsonb");
+    node.run("SET TIME ZONE 'Europe/Paris'");
+    let last_of_march = TimestampMicrosecondArray::from(vec![1_774_999_800_000_000]).with_timezone_utc();
+    assert_eq!(node.load(calls_at(last_of_march), PARQUET), r#"{"at": "2026-04-01T01:30:00+02:00"}"#);
+}
+
+#[test]
+fn infer_cuts_no_nanoseconds_off_a_field_of_a_struct() {
+    let mut node = Loading::start("v jsonb");
+    let mut load = |nanos| node.load(calls_at(TimestampNanosecondArray::from(vec![nanos])), "FORMAT parquet, INFER");
+    assert_eq!(load(1000), r#"{"at": "1970-01-01T00:00:00.000001"}"#);
+    assert_says(load(1001), &["42804"]);
+}

@@ -3,8 +3,10 @@
 from datetime import date
 from decimal import Decimal
 
+import psycopg
 import pyarrow as pa
-from pyiceberg.types import LongType
+import pyarrow.parquet as pq
+from pyiceberg.types import DoubleType, LongType
 
 import lake
 from lake import FOLDER, Delta, Iceberg, Parquet
@@ -47,3 +49,21 @@ class Nested(lake.LakeTest):
         table.table.update_schema().add_column(("line", "fee"), LongType()).commit()
         self.attach("t", table)
         self.assertEqual(self.rows("SELECT line::text FROM t WHERE n = 1"), [('{"fee": null, "price": 1.50}',)])
+
+    def test_a_field_has_the_type_of_today(self) -> None:
+        rates = pa.table({"rate": pa.array([0.1], pa.float32())})
+        table = Iceberg(FOLDER, rates.append_column("line", rates.to_struct_array()))
+        table.table.update_schema().update_column("rate", DoubleType()).update_column("line.rate", DoubleType()).commit()
+        self.attach("t", table)
+        self.assertEqual(self.rows("SELECT line = jsonb_build_object('rate', rate) FROM t"), [(True,)])
+
+    def test_infer_cuts_no_nanoseconds_off_a_list_of_sparks_timestamps(self) -> None:
+        (file,) = Parquet(FOLDER, ROWS).data_files()
+        for nanoseconds in (1000, 1001):
+            times = pa.table({"times": pa.array([[nanoseconds]], pa.list_(pa.timestamp("ns")))})
+            pq.write_table(times, file, use_deprecated_int96_timestamps=True, store_schema=False)
+            load = f"COPY t FROM '{file}' (FORMAT parquet, INFER)"
+            if nanoseconds == 1000:
+                self.run_sql(load)
+            else:
+                self.assertRaisesRegex(psycopg.errors.DatatypeMismatch, "only microseconds", self.run_sql, load)
