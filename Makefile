@@ -29,7 +29,7 @@ demo: build
 	$(WHATIF) demo
 
 # The golden scripts, PostgreSQL's dialect and the stored formats. T names other tests: `make quick T=refresh::`.
-T := golden:: dialect:: schema:: migration_from_0_5::
+T := golden:: dialect:: schema:: migration_from_0_6::
 quick: build-tools test-tools
 	cargo test --locked --workspace --test it -- $(T)
 

@@ -8,7 +8,7 @@ Found by: a tester (a model)
 
 **Cause.** The type fell back to text, and nobody was told which value had made it.
 
-**Fix.** A notice names the value, and the option that reads it (`load/src/files/typing.rs`) ([why](../a-first-line-without-a-table.md)). Spaces around a number no longer make it text.
+**Fix.** A notice names the value, and the option that reads it (`load/src/files/typing.rs`) ([why](../a-first-line-without-a-table.md)). Spaces around a number no longer make it text. That was too little, since drivers show no notice: see [infer_makes_amounts_text](infer_makes_amounts_text.md).
 
 **Test.** `a_notice_names_the_value_that_made_numbers_or_dates_text` in `load_inferred.rs`.
 

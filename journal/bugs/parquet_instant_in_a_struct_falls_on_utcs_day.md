@@ -1,6 +1,6 @@
 # A Parquet struct's instant becomes JSON in UTC, though its writer and the loading session are both in Paris
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ from the same instant in a plain column or a list.
 
 **Cause.** crates/exact/src/vector/foreign_nested.rs, `json`, passes `Dates::default()`, and drops the file's zone too.
 
-**Fix.** None yet.
+**Fix.** The load's zone is passed down to every leaf (`exact/src/vector/foreign_nested.rs`).
 
-**Test.** `bugs/open/wrong/parquet_instant_in_a_struct_falls_on_utcs_day.py`, which is expected to fail.
+**Test.** `an_instant_in_a_struct_is_shown_in_the_sessions_zone` in `load_parquet.rs`.
+
+**Cost.** None.

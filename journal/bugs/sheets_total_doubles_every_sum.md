@@ -1,6 +1,6 @@
 # A spreadsheet's last line of totals is loaded as a row under INFER, and every sum is doubled
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,9 @@ Found by: a tester of 0.6 (a model)
 **Cause.** crates/load/src/delimited/totals.rs finds the line, and only remarks on it. Mended once the load is refused, with a hint that names the way on, or
 the line is left out.
 
-**Fix.** None yet.
+**Fix.** Under `INFER`, in every format, a line that about equals the sum of the others, and is called a total or is alone without a label, fails the load
+(`load/src/totals.rs`). Leaving it out unasked would lose a row whenever the guess is wrong ([why](../strays-and-totals.md)).
 
-**Test.** `bugs/open/wrong/sheets_total_doubles_every_sum.py`, which is expected to fail.
+**Test.** `a_line_of_totals_is_an_error_wherever_it_stands_and_in_every_format` in `load_inferred.rs`.
+
+**Cost.** Under `INFER`, two columns of text are searched for labels in each file's first 1,048,576 rows.

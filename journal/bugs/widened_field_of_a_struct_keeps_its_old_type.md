@@ -1,6 +1,6 @@
 # After a lake widens a struct's fields, old files' values keep their old types, so one value has two spellings and makes two groups
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,9 @@ Found by: a tester of 0.6 (a model)
 
 **Cause.** crates/lake/src/nested.rs, `as_today`, leaves a `Layout::Plain` part as the file has it.
 
-**Fix.** None yet.
+**Fix.** `Layout::as_today` gives each leaf to the conversion that a column gets. No record tells which captures met a widened field, so each that reads a
+lake's `jsonb` column is in doubt after the upgrade (`migrate/src/v4.rs`).
 
-**Test.** `bugs/open/wrong/widened_field_of_a_struct_keeps_its_old_type.py`, which is expected to fail.
+**Test.** `test_a_field_has_the_type_of_today` in `clients/lakes/test_nested.py`.
+
+**Cost.** Some sound captures over lakes are refreshed once.

@@ -1,8 +1,8 @@
-//! What becomes of the captures of formats 2 and 3, and of their pins. Their records are read as they are, but their terms may be
+//! What becomes of the captures of formats 2 to 4, and of their pins. Their records are read as they are, but their terms may be
 //! wrong. No I/O.
 //!
 //! Each is bound again. A mistake in binding then shows as another plan than the stored one, which needs no list of mistakes. Those that were
-//! made after binding are known by their marks: see `v2` and `nanoseconds`. A capture of format 3 that shows neither loses nothing.
+//! made after binding are known by their marks: see `v2`, `v4` and `nanoseconds`. A capture that shows neither loses nothing.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use language::{Binder, CreateCapture};
 use tables::{Body, Encoded, Entry, Origin, decode};
 
 use crate::steps::contained;
-use crate::{nanoseconds, v2};
+use crate::{nanoseconds, v2, v4};
 
 /// The last in which a lake's nanoseconds went to the nearest microsecond.
 const FORMAT_OF_0_5: u8 = 3;
@@ -59,7 +59,7 @@ pub(crate) fn converted(body: &[u8], entry: &Entry, of_its_lakes: Option<&'stati
         let mut capture: Capture = decode(encoded.bytes())?;
         let is_of_format_2 = format::version_of(encoded.bytes()) == v2::FORMAT;
         let by_marks = if is_of_format_2 { v2::review(&mut capture, origin) } else { of_its_lakes };
-        let doubt = bind_again(&mut capture, origin).or(by_marks);
+        let doubt = bind_again(&mut capture, origin).or(by_marks).or_else(|| v4::doubt(&capture, origin));
         Ok(with_doubt(origin.clone(), capture, name, doubt))
     };
     match contained(review) {

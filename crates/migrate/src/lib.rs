@@ -1,5 +1,5 @@
-//! The migration to this format from format 1 (versions 0.2 to 0.2.3), format 2 (0.4) and format 3
-//! (0.5). It runs when a node starts, and on what a backup [restores](restored).
+//! The migration to this format from format 1 (versions 0.2 to 0.2.3), format 2 (0.4), format 3 (0.5) and format 4
+//! (0.6). It runs when a node starts, and on what a backup [restores](restored).
 //!
 //! | Stage | What happens | Where | After a kill |
 //! |---|---|---|---|
@@ -26,6 +26,7 @@ mod nanoseconds;
 mod steps;
 pub mod v1;
 mod v2;
+mod v4;
 mod values;
 
 use std::sync::Arc;

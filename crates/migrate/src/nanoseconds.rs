@@ -33,8 +33,17 @@ pub(crate) fn lower(bound: &mut Value) {
     }
 }
 
-/// The timestamps of lakes that can have reached a capture's terms, by their tables and positions.
+/// The timestamps of lakes that can have reached a capture's terms.
 pub(crate) fn times_read(capture: &Capture, origin: &Origin) -> BTreeSet<(String, usize)> {
+    read_from_lakes(capture, origin, is_time)
+}
+
+/// The columns of lakes, of some types, that can have reached a capture's terms, by their tables and positions.
+pub(crate) fn read_from_lakes(
+    capture: &Capture,
+    origin: &Origin,
+    is_wanted: fn(Type) -> bool,
+) -> BTreeSet<(String, usize)> {
     let mut read = BTreeSet::new();
     algebra::prune(capture.plan.clone()).walk(&mut |node| {
         if let Plan::Scan { source: Source::Named(table), columns } = node {
@@ -47,7 +56,7 @@ pub(crate) fn times_read(capture: &Capture, origin: &Origin) -> BTreeSet<(String
     }
     read.retain(|(table, position)| {
         origin.tables.iter().any(|pinned| pinned.name == *table && pinned.in_lake.is_some())
-            && is_time(capture.declaration.tables[table].columns[*position].ty)
+            && is_wanted(capture.declaration.tables[table].columns[*position].ty)
     });
     read
 }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use dataflow::{Batches, Priority};
 use exact::{Code, Error, Result};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use language::CopyOptions;
 
 use self::chunks::{Chunk, Splitter};

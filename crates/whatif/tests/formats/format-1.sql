@@ -1,4 +1,4 @@
--- What version 0.2 ran, on a lone node, to make format-1.tar.gz. For formats 2 and 3, 0.4.0 and 0.5.0 then also let ada read all.
+-- What version 0.2 ran, on a lone node, to make format-1.tar.gz. For formats 2 to 4, 0.4.0, 0.5.0 and 0.6.0 then also let ada read all.
 CREATE TABLE plans (plan_id integer, name text, rate numeric(8,4)) DISTRIBUTED REPLICATED;
 CREATE TABLE calls (id bigint, plan_id integer, day date, seconds integer, billable boolean) DISTRIBUTED BY (id);
 INSERT INTO plans VALUES (1, 'basic', 0.5), (2, 'family', 0.25);

@@ -1,12 +1,13 @@
--- What scripts/freeze-format has version 0.5.0 run after depot.sql: captures of many shapes, of which none may turn stale
--- in a later release, and only `equal_numbers` fall into doubt. shapes.slt has the answers that it gave.
+-- What scripts/freeze-format has versions 0.5.0 and 0.6.0 run after depot.sql: captures of many shapes, of which none may turn stale
+-- in a later release, and only 0.5's `equal_numbers` fall into doubt. shapes.slt has the answers that they gave.
 CREATE SCHEMA shapes;
 SET search_path = shapes, public;
 
--- That version forgot constraints, so these rows break them.
-CREATE TABLE tiers (tier integer PRIMARY KEY, label text UNIQUE, price numeric(8,3) CHECK (price > 0), up_to integer) DISTRIBUTED REPLICATED;
+-- That version forgot constraints, and was given these without NOT ENFORCED. The rows break them.
+CREATE TABLE tiers (tier integer PRIMARY KEY NOT ENFORCED, label text UNIQUE NOT ENFORCED, price numeric(8,3) CHECK (price > 0) NOT ENFORCED, up_to integer)
+  DISTRIBUTED REPLICATED;
 INSERT INTO tiers VALUES (1, 'small', 0.5, 20), (2, 'medium', 0.4, 60), (3, 'large', 0.25, 1000), (3, 'large', -1, 0);
-CREATE TABLE usage (id bigint, account integer, tier integer REFERENCES tiers, at timestamptz, noted text, units integer, share numeric, grace integer)
+CREATE TABLE usage (id bigint, account integer, tier integer REFERENCES tiers NOT ENFORCED, at timestamptz, noted text, units integer, share numeric, grace integer)
   DISTRIBUTED BY (account);
 INSERT INTO usage SELECT i, i % 23, 1 + i % 4, TIMESTAMPTZ '2026-03-27 00:00+00' + i * INTERVAL '17 minutes', '2026-04-' || (10 + i % 19),
   1 + i % 83, CASE WHEN i % 2 = 0 THEN 1.0 ELSE 2.00 END, i % 3 FROM generate_series(1, 900) i;

@@ -46,6 +46,7 @@ mod loading;
 mod migration;
 mod migration_from_0_4;
 mod migration_from_0_5;
+mod migration_from_0_6;
 mod nested;
 mod notices;
 mod operations;

@@ -13,7 +13,7 @@ use crate::formats::tar;
 use crate::migration::{Archived, archived_by, await_that, formats, run_until};
 
 /// In order. The captures take two commits.
-const STEPS: [&str; 6] = ["folder", "keys", "entries", "entries", "converted", "ended"];
+pub const STEPS: [&str; 6] = ["folder", "keys", "entries", "entries", "converted", "ended"];
 /// Where the external table is.
 const DEPOT: &str = "/tmp/whatif-depot";
 /// A deleted card, which version 0.4.0 kept in its table's bounds through a purge.
