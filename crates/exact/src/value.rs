@@ -218,9 +218,9 @@ impl Value {
         }
     }
 
-    /// The text of what PostgreSQL's `to_json` gives in UTC.
-    pub fn to_json(&self, ty: Type) -> Result<String> {
-        nested::json_of(self, ty, Dates::default())
+    /// The text of what PostgreSQL's `to_json` gives in a session with these dates.
+    pub fn to_json(&self, ty: Type, dates: Dates) -> Result<String> {
+        nested::json_of(self, ty, dates)
     }
 
     /// SQL's order, for values of comparable types. NULL is the greatest.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
-use exact::{Code, DateOrder, Error, Result, Type, Value, Vector};
+use exact::{Code, Dates, Error, Result, Type, Value, Vector};
 
 use crate::shape::Shape;
 
@@ -53,10 +53,10 @@ fn differ(a: &Value, b: &Value) -> bool {
 }
 
 /// Fails if a field says more than the value of this type that has been read from it.
-pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
+pub fn check_text(field: &[u8], ty: Type, dates: Dates) -> Result<()> {
     if let Some(member) = ty.member() {
         let members = exact::array_members(&String::from_utf8_lossy(field))?;
-        return members.iter().flatten().try_for_each(|text| check_text(text.as_bytes(), member, order));
+        return members.iter().flatten().try_for_each(|text| check_text(text.as_bytes(), member, dates));
     }
     check_places(field, ty)?;
     let field = field.trim_ascii();
@@ -64,7 +64,7 @@ pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
     let text = || String::from_utf8_lossy(field);
     let is_inferred_a_text = || Shape::of(&text()) == Shape::Of(Type::Text);
     match (ty, field.strip_prefix(b"-").unwrap_or(field)) {
-        (_, [b'+', rest @ ..]) if rest.contains(&b'.') => check_text(rest, ty, order),
+        (_, [b'+', rest @ ..]) if rest.contains(&b'.') => check_text(rest, ty, dates),
         (_, [b'0' | b'+', b'0'..=b'9', ..]) if (ty.is_number() || ty.is_float()) && is_inferred_a_text() => {
             Err(refusal(ty, Type::Text))
         }
@@ -73,6 +73,8 @@ pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
         {
             Err(refusal(ty, Type::Text))
         }
+        // A date or an offset.
+        (Type::Time, _) if field.iter().any(|byte| b"-+/Z".contains(byte)) => Err(refusal(ty, Type::Text)),
         (Type::Date, _) if field.len() <= 10 => Ok(()),
         (Type::Timestamp, _) if has_only_a_clock() => Ok(()),
         // No fraction is read as an integer, and programs print a float's with more digits than it has.
@@ -82,7 +84,7 @@ pub fn check_text(field: &[u8], ty: Type, order: DateOrder) -> Result<()> {
         {
             Ok(())
         }
-        _ => needed_by(&text(), ty, order).map_or(Ok(()), |wide| Err(refusal(ty, wide))),
+        _ => needed_by(&text(), ty, dates).map_or(Ok(()), |wide| Err(refusal(ty, wide))),
     }
 }
 
@@ -93,20 +95,20 @@ fn ends_earlier_that_morning(text: &str) -> bool {
 }
 
 /// As [`check_text`], of a folder's value, in which `month=01` is a number.
-pub fn check_folder(name: &str, text: &str, ty: Type, order: DateOrder) -> Result<()> {
+pub fn check_folder(name: &str, text: &str, ty: Type, dates: Dates) -> Result<()> {
     check_places(&percent_encoding::percent_decode_str(text).collect::<Vec<_>>(), ty)
-        .and(needed_by_folder(text, ty, order).map_or(Ok(()), |wide| Err(refusal(ty, wide))))
+        .and(needed_by_folder(text, ty, dates).map_or(Ok(()), |wide| Err(refusal(ty, wide))))
         .map_err(|error| Error { message: format!("{}, in the folder {name}={text}", error.message), ..error })
 }
 
-pub(crate) fn needed_by_folder(text: &str, ty: Type, order: DateOrder) -> Option<Type> {
-    needed_by(&percent_encoding::percent_decode_str(text).decode_utf8_lossy(), ty, order)
+pub(crate) fn needed_by_folder(text: &str, ty: Type, dates: Dates) -> Option<Type> {
+    needed_by(&percent_encoding::percent_decode_str(text).decode_utf8_lossy(), ty, dates)
 }
 
 /// A type that keeps the text's value, if this one reads it and changes it.
-fn needed_by(text: &str, ty: Type, order: DateOrder) -> Option<Type> {
+fn needed_by(text: &str, ty: Type, dates: Dates) -> Option<Type> {
     let wide = wider(ty)?;
-    let read = |ty| order.read(&order.read(text, ty).ok()?.to_text(ty)?, wide).ok();
+    let read = |ty| dates.read(&dates.read(text, ty).ok()?.to_text(ty)?, wide).ok();
     let is_changed_by = |ty| Some(differ(&read(ty)?, &read(wide)?));
     let next = match ty {
         Type::Date => Type::Timestamp,
@@ -117,11 +119,11 @@ fn needed_by(text: &str, ty: Type, order: DateOrder) -> Option<Type> {
 }
 
 /// Fails if another program's values are not those that have been `read` from them.
-pub fn check_foreign(array: &dyn Array, read: &Vector, order: DateOrder) -> Result<()> {
+pub fn check_foreign(array: &dyn Array, read: &Vector, dates: Dates) -> Result<()> {
     if array.data_type().is_nested() {
         return Vector::foreign_parts(array)?.iter().try_for_each(|part| match read.ty.member() {
             Some(member) if !member.is_nested() => {
-                check_foreign(part, &Vector::from_foreign_in(part, member, order)?, order)
+                check_foreign(part, &Vector::from_foreign_in(part, member, dates)?, dates)
             }
             _ => check_in_json(part),
         });
@@ -129,17 +131,25 @@ pub fn check_foreign(array: &dyn Array, read: &Vector, order: DateOrder) -> Resu
     if read.ty != Type::Text && is_text(array.data_type()) {
         let texts = Vector::from_foreign(array, Type::Text)?;
         let mut texts = (0..array.len()).filter_map(|row| texts.value(row).to_text(Type::Text));
-        return texts.try_for_each(|text| check_text(text.as_bytes(), read.ty, order));
+        return texts.try_for_each(|text| check_text(text.as_bytes(), read.ty, dates));
     }
     check_nanoseconds(array)?;
+    if read.ty == Type::Time && matches!(array.data_type(), DataType::Timestamp(..)) && array.null_count() < array.len()
+    {
+        return Err(refusal(read.ty, Type::Text));
+    }
     let is_widened = read.ty.is_float() && matches!(array.data_type(), DataType::Float16 | DataType::Float32);
     let Some(wide) = wider(read.ty).filter(|_| !is_widened && *array.data_type() != read.ty.arrow()) else {
         return Ok(());
     };
     // A `numeric` has no NaN.
     let wide = if read.ty.is_float() && !is_exact(array.data_type()) { Type::Float8 } else { wide };
-    let stored = if read.ty.is_float() { Vector::from_foreign(&read.to_arrow(), wide)? } else { read.cast(wide)? };
-    let given = Vector::from_foreign_in(array, wide, order)?;
+    let stored = if read.ty.is_float() {
+        Vector::from_foreign(&read.to_arrow(), wide)?
+    } else {
+        dates.convert_all(read, wide)?
+    };
+    let given = Vector::from_foreign_in(array, wide, dates)?;
     let is_changed = (0..array.len()).any(|row| differ(&stored.value(row), &given.value(row)));
     if is_changed { Err(refusal(read.ty, wide)) } else { Ok(()) }
 }

@@ -48,6 +48,8 @@ pub enum Role {
     Named,
     /// It is to be made, as a table or a view.
     Created,
+    /// It is to be loaded, and made as a table if the name stands for nothing.
+    Inferred,
     /// It is to be made, as a capture.
     Captured,
     /// It is no relation, but a function.

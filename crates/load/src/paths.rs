@@ -37,7 +37,7 @@ pub(crate) fn with_folder_values(
         }
         column.default = folder_value(&name, text, column.ty, target.rules.dates())?;
         if target.rules.keeps_values {
-            lake::kept::check_folder(&name, text, column.ty, target.rules.date_order)?;
+            lake::kept::check_folder(&name, text, column.ty, target.rules.dates())?;
         }
         target.positions.retain(|given| *given != position);
     }

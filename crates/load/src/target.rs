@@ -136,10 +136,10 @@ impl Target {
         move |foreign| {
             let values = |given: usize, rows: Range<usize>| {
                 let array = foreign.column(places[given]).slice(rows.start, rows.len());
-                let (ty, order) = (self.table.columns[self.positions[given]].ty, self.rules.date_order);
-                let read = Vector::from_foreign_in(&array, ty, self.rules.dates())?;
+                let (ty, dates) = (self.table.columns[self.positions[given]].ty, self.rules.dates());
+                let read = Vector::from_foreign_in(&array, ty, dates)?;
                 if self.rules.keeps_values {
-                    lake::kept::check_foreign(&array, &read, order)?;
+                    lake::kept::check_foreign(&array, &read, dates)?;
                 }
                 Ok(read)
             };

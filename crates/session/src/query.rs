@@ -70,10 +70,11 @@ pub fn copy_out(rows: Rows, options: &CopyOptions, dates: Dates) -> Result<CopyO
         return Ok(CopyOut { columns, is_binary: true, header: None, lines: lines.try_flatten().boxed() });
     }
     if options.format == language::Format::Json {
-        let keys = rows.fields.iter().map(|field| Value::Text(field.name.as_str().into()).to_json(Type::Text));
+        let keys = rows.fields.iter().map(|field| Value::Text(field.name.as_str().into()).to_json(Type::Text, dates));
         let keys = keys.collect::<Result<Vec<_>>>()?;
-        let lines =
-            move |batch: Batch| stream::iter(Vec::from_iter((0..batch.rows).map(|row| json_line(&keys, &batch, row))));
+        let lines = move |batch: Batch| {
+            stream::iter(Vec::from_iter((0..batch.rows).map(|row| json_line(&keys, &batch, row, dates))))
+        };
         return Ok(CopyOut {
             columns,
             is_binary: false,
@@ -98,9 +99,10 @@ pub fn copy_out(rows: Rows, options: &CopyOptions, dates: Dates) -> Result<CopyO
 }
 
 /// A `json` may have been written over several lines.
-fn json_line(keys: &[String], batch: &Batch, row: usize) -> Result<Bytes> {
-    let pair =
-        |(key, column): (&String, &exact::Vector)| Ok(format!("{key}:{}", column.value(row).to_json(column.ty)?));
+fn json_line(keys: &[String], batch: &Batch, row: usize, dates: Dates) -> Result<Bytes> {
+    let pair = |(key, column): (&String, &exact::Vector)| {
+        Ok(format!("{key}:{}", column.value(row).to_json(column.ty, dates)?))
+    };
     let pairs = keys.iter().zip(&batch.columns).map(pair).collect::<Result<Vec<_>>>()?;
     Ok(format!("{{{}}}\n", pairs.join(",").replace(['\n', '\r'], " ")).into())
 }

@@ -76,7 +76,7 @@ impl PathScenario {
         if !mention.is_bare
             || !self.captures.contains(found)
             || used == Use::Manages
-            || matches!(mention.role, Role::Created | Role::Captured)
+            || matches!(mention.role, Role::Created | Role::Inferred | Role::Captured)
         {
             return Ok(None);
         }

@@ -162,10 +162,12 @@ pub struct SearchPath {
 impl SearchPath {
     /// The whole name that a mention stands for, unless it is as written.
     pub fn qualify(&self, mention: &Mention) -> Result<Option<String>> {
+        let is_new = matches!(mention.role, Role::Created | Role::Captured)
+            || (mention.role == Role::Inferred && !self.has(&mention.name));
         let whole = match mention.name.split_once('.') {
-            _ if mention.is_bare && matches!(mention.role, Role::Created | Role::Captured) => {
+            _ if mention.is_bare && is_new => {
                 // A capture cannot be temporary.
-                let schema = self.schemas.iter().find(|it| mention.role == Role::Created || *it != TEMPORARY_SCHEMA);
+                let schema = self.schemas.iter().find(|it| mention.role != Role::Captured || *it != TEMPORARY_SCHEMA);
                 let none = || Error::new(Code::new(b"3F000"), "no schema has been selected to create in");
                 in_schema(schema.ok_or_else(none)?, &mention.name)
             }

@@ -40,7 +40,7 @@ impl Vector {
             return Err(Error::new(Code::TYPE_MISMATCH, message));
         }
         match (array.data_type(), &vector.data, ty) {
-            (DataType::Timestamp(_, Some(zone)), _, Type::Date | Type::Timestamp) => {
+            (DataType::Timestamp(_, Some(zone)), _, Type::Date | Type::Timestamp | Type::Time) => {
                 on_clocks_of(zone, vector)?.cast(ty)
             }
             (DataType::Timestamp(_, Some(_)), _, Type::Text | Type::Character(_)) => {

@@ -197,7 +197,8 @@ impl Outline {
         for (name, text) in object.file.paths().iter().flat_map(|path| folder_values(path)) {
             if let Some(position) = position_of(columns, &name)
                 && columns.candidates(position, &self.fields).is_empty()
-                && let Some(ty) = crate::kept::needed_by_folder(text, columns.all[position].ty, DateOrder::Undeclared)
+                && let Some(ty) =
+                    crate::kept::needed_by_folder(text, columns.all[position].ty, DateOrder::Undeclared.into())
             {
                 columns.all[position].ty = ty;
             }

@@ -61,7 +61,7 @@ impl Reader<'_> {
                 .iter()
                 .filter_map(|part| part.as_ident())
                 .try_for_each(|part| super::definition::check_simple(&Name::of(part)))?;
-            self.mentions.iter_mut().flatten().for_each(|mention| mention.role = Role::Created);
+            self.mentions.iter_mut().flatten().for_each(|mention| mention.role = Role::Inferred);
         }
         let options = Self::copy_options(given, Direction::From)?;
         Ok(Command::CopyFrom(CopyFrom { table: Name::of_relation(&table), columns, path, options, reload, inferred }))

@@ -76,16 +76,25 @@ pub(super) fn read(
     paths: &[String],
 ) -> Result<(Columns, Chunk)> {
     let mut reader = Reader::new(&head.bytes, dialect);
+    reader.go_to_record(usize::MAX);
+    // In a text of one column a blank line is a value or the header, unless the column's name stands below it.
+    let start = reader.at;
+    let is_header = header != Header::Absent && reader.names().is_ok_and(|names| target.count_among(&names) > 0);
+    reader.at = if is_header { start } else { 0 };
     reader.go_to_record(target.positions.len());
     let line = head.first_line + reader.lines_before(reader.at);
     if header == Header::Absent || reader.rest().trim_ascii() == super::dialect::END_MARKER || reader.rest().is_empty()
     {
-        if reader.names().is_ok_and(|names| target.count_among(&names) == names.len()) {
+        let first = reader.names().unwrap_or_default();
+        if !first.is_empty() && target.count_among(&first) == first.len() {
             target
                 .remarks
                 .note(format!("line {line} has the columns' names, and is read as a row; HEADER would pass over it"));
         }
-        return Ok((Columns::by_place(with_folder_values(target, paths, |_| true)?), head.clone()));
+        // `INFER` has made a column of each folder, and none of those is in the files.
+        let has_all =
+            target.rules.has_column_list || (!target.rules.keeps_values && first.len() >= target.positions.len());
+        return Ok((Columns::by_place(with_folder_values(target, paths, |_| has_all)?), head.clone()));
     }
     refuse_json(reader.line(), header).map_err(|error| target.refusal(error, format_args!("line {line}")))?;
     let columns = reader.names().and_then(|names| {
@@ -130,7 +139,15 @@ pub(super) fn refuse_json(line: &[u8], header: Header) -> Result<()> {
 
 fn columns(names: &[&str], header: Header, listed: &Target, paths: &[String]) -> Result<Columns> {
     let has_all = header != Header::ByName && names.len() >= listed.positions.len();
-    let target = with_folder_values(listed, paths, |column| has_all || !places_of(column, names).is_empty())?;
+    let is_hinted = |column: &str| listed.rules.has_column_list || names.iter().any(|name| has_words(name, column));
+    let is_in_file = |column: &str| (has_all && is_hinted(column)) || !places_of(column, names).is_empty();
+    let target = with_folder_values(listed, paths, is_in_file)?;
+    if header == Header::Present && target.positions.len() < listed.positions.len().min(names.len()) {
+        let given = listed.positions.iter().filter(|position| !target.positions.contains(position));
+        let given = given.map(|position| &listed.table.columns[*position].name).join(", ");
+        let message = format!("the header has more fields than there are columns, since its folders give ({given})");
+        return Err(malformed(message).with_hint(BY_NAME_OR_PLACE));
+    }
     match header {
         Header::ByName => return Columns::by_name(target, names),
         Header::Match => return check_match(names, &target).map(|()| Columns::by_place(target)),

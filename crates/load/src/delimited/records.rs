@@ -1,7 +1,7 @@
 //! From a chunk of text to a table's rows.
 
 use arrow::buffer::BooleanBuffer;
-use exact::{Builder, Code, DateOrder, Error, Result};
+use exact::{Builder, Code, Dates, Error, Result};
 use itertools::Itertools;
 use language::{CopyOptions, TableColumn};
 use term_executor::Batch;
@@ -32,7 +32,7 @@ struct Slot<'a> {
     force_not_null: bool,
     has_decimal_comma: bool,
     /// Present if no value may be changed.
-    kept_in: Option<DateOrder>,
+    kept_in: Option<Dates>,
 }
 
 impl Layout {
@@ -96,7 +96,7 @@ impl Layout {
             force_null: self.options.force_null.has(&column.name),
             force_not_null: self.options.force_not_null.has(&column.name),
             has_decimal_comma: self.options.has_decimal_comma && (column.ty.is_number() || column.ty.is_float()),
-            kept_in: target.rules.keeps_values.then_some(target.rules.date_order),
+            kept_in: target.rules.keeps_values.then_some(target.rules.dates()),
         }
     }
 
@@ -191,7 +191,7 @@ impl Slot<'_> {
     #[inline]
     fn push(&mut self, value: &[u8]) -> Result<()> {
         self.builder.push(value)?;
-        self.kept_in.map_or(Ok(()), |order| lake::kept::check_text(value, self.column.ty, order))
+        self.kept_in.map_or(Ok(()), |dates| lake::kept::check_text(value, self.column.ty, dates))
     }
 
     /// A point would then part thousands, or be a mistake.

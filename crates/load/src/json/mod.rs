@@ -161,7 +161,7 @@ fn value(json: &str, column: &TableColumn, target: &Target) -> Result<Value> {
         ));
     }
     if let Some(text) = target.rules.keeps_values.then(text).flatten() {
-        lake::kept::check_text(text.as_bytes(), column.ty, target.rules.date_order)?;
+        lake::kept::check_text(text.as_bytes(), column.ty, target.rules.dates())?;
     }
     Ok(value)
 }

@@ -98,3 +98,21 @@ fn a_marker_that_cannot_be_looked_at_is_not_taken_for_absent() {
         std::fs::remove_file(link).unwrap();
     }
 }
+
+#[test]
+fn a_new_field_never_takes_the_place_of_a_folders_value() {
+    let mut node = Loading::start("id integer, amount integer, month integer");
+    node.write("named/month=4/a.csv", "id,amount,seconds\n2,20,600\n");
+    assert_says(node.copy("FROM '~/named' (FORMAT csv, HEADER)"), &["22P04", "folders give (month)"]);
+    assert_eq!(node.copy("FROM '~/named' (FORMAT csv, HEADER BY NAME)"), "2|20|4");
+    assert_eq!(node.copy("(id, amount, month) FROM '~/named' (FORMAT csv, HEADER)"), "2|20|600");
+
+    let load = "COPY u FROM '~/bare' (FORMAT csv, INFER, NEW_FILES); TABLE u";
+    node.write("bare/month=3/a.csv", "1,10\n");
+    assert_eq!(node.run(load), "1|10|3");
+    node.write("bare/month=4/a.csv", "2,20\n");
+    assert_eq!(node.run(load), "1|10|3 2|20|4");
+    assert_eq!(node.copy("FROM '~/bare' (FORMAT csv)"), "1|10|3 2|20|4");
+    node.write("bare/month=5/a.csv", "3,30,600\n");
+    assert_says(node.run(load), &["22P04", "extra data"]);
+}

@@ -283,3 +283,38 @@ fn no_member_of_a_list_is_rounded_in_a_text_either() {
     assert_says(node.load(r#"{"fees": [9.9, 9.99]}"#, "FORMAT json, INFER"), &["42804"]);
     assert_eq!(node.load(r#"{"fees": [9.90, null]}"#, "FORMAT json, INFER"), "{9.9,NULL}");
 }
+
+#[test]
+fn a_later_file_loses_neither_its_zone_nor_its_date() {
+    let mut node = Loading::start("at timestamp");
+    node.run("SET TIME ZONE 'Europe/Paris'");
+    assert_says(node.load("2026-03-31T23:30:00Z\n", "FORMAT csv, INFER"), &["42804", "time zone"]);
+    assert_eq!(node.load("2026-04-01T01:30:00+02:00\n", "FORMAT csv, INFER"), "2026-04-01 01:30:00");
+    node.run("COPY (SELECT timestamptz '2026-03-31 23:30Z' AS at) TO '~/instant' (FORMAT parquet)");
+    assert_says(node.copy("FROM '~/instant' (FORMAT parquet, INFER)"), &["42804"]);
+    node.run("DROP TABLE t; CREATE TABLE t (at time)");
+    assert_says(node.copy("FROM '~/instant' (FORMAT parquet, INFER)"), &["42804"]);
+    assert_says(node.load("2026-03-31 22:30\n", "FORMAT csv, INFER"), &["42804"]);
+    assert_eq!(node.load("22:30\n", "FORMAT csv, INFER"), "22:30:00");
+}
+
+#[test]
+fn infer_loads_the_table_that_its_name_stands_for() {
+    let mut node = Loading::start("id integer");
+    node.write("file", "1\n");
+    let load = |table| format!("COPY {table} FROM '~/file' (FORMAT csv, INFER, NEW_FILES)");
+    node.run("CREATE TEMPORARY TABLE own (id integer); CREATE SCHEMA mine; SET search_path = mine, public");
+    for table in ["own", "t", "t", "made"] {
+        assert_eq!(node.run(&load(table)), "");
+    }
+    assert_eq!(node.run("TABLE own UNION ALL TABLE public.t UNION ALL TABLE mine.made"), "1 1 1");
+    assert_says(node.run("TABLE mine.t"), &["42P01"]);
+}
+
+#[test]
+fn blank_lines_above_the_header_of_one_column_are_passed_over() {
+    let mut node = Loading::start("code text");
+    assert_eq!(inferred(&mut node, "Plans\n\ncode\ngold\n", "SKIP 1, HEADER,").0, "gold");
+    assert_eq!(node.load("\ncode\ngold\n", "FORMAT csv, HEADER"), "gold");
+    assert_eq!(node.load("\ngold\nplus\n", "FORMAT csv, HEADER"), "gold plus");
+}

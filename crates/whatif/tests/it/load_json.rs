@@ -53,3 +53,11 @@ fn what_is_written_is_read_again() {
     let inferred = "COPY made FROM '~/json' (FORMAT json, INFER); SELECT id + 1, more -> 'a', fees -> 0 FROM made";
     assert_eq!(node.run(inferred), "2|[1.50]|1.50 3|NULL|NULL");
 }
+
+#[test]
+fn an_export_shows_instants_in_the_sessions_zone() {
+    let mut node = Loading::start("at date");
+    node.run("SET TIME ZONE 'Europe/Paris'");
+    node.run("COPY (SELECT timestamptz '2026-04-01 00:30' AS at) TO '~/out' (FORMAT json)");
+    assert_eq!(node.copy("FROM '~/out' (FORMAT json)"), "2026-04-01");
+}

@@ -140,3 +140,10 @@ fn infer_cuts_no_nanoseconds_off_a_field_of_a_struct() {
     assert_eq!(load(1000), r#"{"at": "1970-01-01T00:00:00.000001"}"#);
     assert_says(load(1001), &["42804"]);
 }
+
+#[test]
+fn a_time_of_day_is_on_the_clocks_of_the_files_zone() {
+    let instants = TimestampMicrosecondArray::from(vec![1_774_999_800_000_000]).with_timezone("Europe/Paris");
+    let ty = instants.data_type().clone();
+    assert_eq!(Loading::start("v time").load(file_that_was(instants, ty), PARQUET), "01:30:00");
+}

@@ -114,6 +114,11 @@ impl JsonHandler for Confined {
         schema: SchemaRef,
         predicate: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
+        // The kernel would take it for a commit that changes nothing.
+        if let Some(empty) = files.iter().find(|file| file.size == 0) {
+            let name = empty.location.path().rsplit('/').next().unwrap_or_default();
+            return Err(KernelError::file_not_found(format!("its commit {name} is empty")));
+        }
         self.engine.json_handler().read_json_files(files, schema, predicate).map(disguised)
     }
 

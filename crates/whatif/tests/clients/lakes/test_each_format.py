@@ -474,6 +474,14 @@ class DeltaTables(lake.LakeTest):
         stored = b"".join(file.read_bytes() for file in Path(f"{table.path}-archive").rglob("*") if file.is_file())
         self.assertEqual([add["path"].encode() in stored, b"erased@example.com" in stored], [True, False])
 
+    def test_an_emptied_commit_is_an_error(self) -> None:
+        table = Delta(FOLDER, pa.table({"n": [1]}))
+        self.attach("t", table)
+        table.append(pa.table({"n": [2]}))
+        table.append(pa.table({"n": [3]}))
+        os.truncate(f"{table.location}/_delta_log/{1:020}.json", 0)
+        self.assert_fails("SELECT sum(n) FROM t", "58P01", "is empty")
+
     def test_a_feature_that_is_not_known_is_refused_by_name(self):
         table = Delta(FOLDER, numbers(3))
         self.attach("t", table)
