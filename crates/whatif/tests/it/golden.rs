@@ -8,8 +8,12 @@ use crate::WHATIF;
 fn golden_scripts() {
     let service = Service::start(WHATIF, 1).unwrap();
     let scripts = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden")).unwrap();
+    // `GOLDEN=lateral,order` runs only the scripts with one of these in their names.
+    let chosen = std::env::var("GOLDEN").unwrap_or_default();
     let failures: Vec<_> = scripts
-        .filter_map(|script| bench::golden::run(&service, &script.unwrap().path()).err())
+        .map(Result::unwrap)
+        .filter(|script| chosen.split(',').any(|part| script.file_name().to_string_lossy().contains(part)))
+        .filter_map(|script| bench::golden::run(&service, &script.path()).err())
         .map(|error| error.to_string())
         .collect();
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
