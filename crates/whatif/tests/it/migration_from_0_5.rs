@@ -18,6 +18,8 @@ fn check_whole(service: &Service) -> Result<()> {
     assert_eq!(doubted, [["shapes.equal_numbers"]]);
     let rerun = client.execute("TABLE shapes.equal_numbers")?.golden_rows();
     client.execute("SET undeclared = refuse")?;
+    let refusal = client.run("TABLE shapes.equal_numbers")?.unwrap_err();
+    assert!(refusal.code == "WI001" && refusal.to_string().contains("may have made them wrongly"), "{refusal}");
     for mend in ["ALTER CAPTURE shapes.equal_numbers ACCEPT", "REFRESH CAPTURE shapes.equal_numbers"] {
         client.execute(mend)?;
         assert_eq!(client.execute("TABLE shapes.equal_numbers")?.golden_rows(), rerun, "{mend}");
