@@ -1,6 +1,6 @@
 # A line that ALTER CAPTURE … ALLOW has added keeps its function's old definition through every REFRESH, so a scope that was narrowed stays wide
 
-State: open
+State: mended
 Class: security
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,9 @@ south's fees on the one that was given it later.
 
 **Cause.** `alter` (crates/capture/src/build/refresh.rs) puts the lines into `Origin::definition` with their functions written out.
 
-**Fix.** None yet.
+**Fix.** The definition gets the lines as written, and only the text over tables gets them written out. The migration takes definitions out of the lines of 0.6.
+A capture was also not `stale` when only a scope's function had changed, so a schedule would have kept the wide scope in silence. Scopes are now compared beside the query's plan.
 
-**Test.** `bugs/open/security/added_line_keeps_its_old_function_after_a_refresh.py`, which is expected to fail.
+**Test.** `uses.rs` (`a_line_that_is_added_later_follows_its_function`).
+
+**Cost.** A schedule stops when a scope's function changes, as it does for one in the query.

@@ -1,6 +1,6 @@
 # An analyst cannot ALLOW a named scenario that calls a function
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of 0.6 (a model)
 
@@ -8,6 +8,8 @@ Found by: a tester of 0.6 (a model)
 
 **Cause.** `lines_needed` (crates/capture/src/scenarios.rs) checks USAGE on all that the scenario has `used`, which now has functions and their tables.
 
-**Fix.** None yet.
+**Fix.** [Rights go by uses](../rights-go-by-uses.md). The scenario's uses go to the same judge as any statement's, and each takes the privilege of its kind.
 
-**Test.** `bugs/open/refused/allow_of_a_scenario_asks_for_usage_on_a_function.py`, which is expected to fail.
+**Test.** `uses.rs` (`a_call_needs_nothing_of_the_overloads_that_it_does_not_mean`).
+
+**Cost.** None.

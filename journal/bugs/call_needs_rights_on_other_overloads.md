@@ -1,6 +1,6 @@
 # A user who may call fee(integer) gets 42501, since she may not call fee(text)
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of 0.6 (a model)
 
@@ -8,6 +8,8 @@ Found by: a tester of 0.6 (a model)
 
 **Cause.** `Writer::definitions_for` (crates/tables/src/write_out.rs) notes as `used` every overload with so many arguments, before the binder picks one.
 
-**Fix.** None yet.
+**Fix.** [Rights go by uses](../rights-go-by-uses.md). Among several overloads, one that the caller may not use or that cannot be written out gets only its heading and the error. The binder raises that if it picks the overload.
 
-**Test.** `bugs/open/refused/call_needs_rights_on_other_overloads.py`, which is expected to fail.
+**Test.** `uses.rs` (`a_call_needs_nothing_of_the_overloads_that_it_does_not_mean`), and `random_rights.rs` beside PostgreSQL.
+
+**Cost.** An overload that is allowed and not called still counts as used, so revoking it ends a statement that is running.

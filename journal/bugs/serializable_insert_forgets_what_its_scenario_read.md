@@ -1,6 +1,6 @@
 # Two SERIALIZABLE transactions both commit, though each INSERT's scenario read the table that the other has added to
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ Found by: a tester of 0.6 (a model)
 **Cause.** `only_appends_to` in session/src/access/writes.rs keeps an INSERT's table from being noted as read unless the statement's own text names it again
 (`Step::relations`). It misses the statements of `what_if(…)`, of `scenario.capture` and of `SET scenario`.
 
-**Fix.** None yet.
+**Fix.** Resolving keeps the names that any scenario has brought, and the table of an `INSERT` counts as read if it is among them.
 
-**Test.** `bugs/open/wrong/serializable_insert_forgets_what_its_scenario_read.py`, which is expected to fail.
+**Test.** `uses.rs` (`a_serializable_insert_has_read_what_its_scenarios_and_functions_have`).
+
+**Cost.** One of two such transactions gets `40001`.

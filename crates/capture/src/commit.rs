@@ -144,9 +144,7 @@ impl Intent {
     async fn check_readers(&self, call: &Call, holders: &mut Holders, tables: &[PinnedTable]) -> Result<()> {
         let name = &holders.owner.name;
         if let Some(owner) = call.authority.now(&holders.owner).await? {
-            let hint =
-                format!("A capture is made with the rights of its owner, {name}. Grant them, or change the owner.");
-            let hinted = |error: Error| if error.code == Code::NOT_PERMITTED { error.with_hint(&hint) } else { error };
+            let hinted = |error: Error| as_its_owners(error, name);
             holders.grounds = call.check_role_reads(&owner, tables).await.map_err(hinted)?;
             if let Intent::Create { from: Making::Clone { source }, .. } = self
                 && !call.user.is(&holders.owner)
@@ -158,10 +156,7 @@ impl Intent {
         }
         let grants = &mut holders.annotations.grants;
         for grantee in Vec::from_iter(grants.0.iter().map(|grant| grant.grantee.clone())) {
-            let reader = match &grantee {
-                Some(role) => call.authority.now(role).await?,
-                None => Some(User::new(PUBLIC, Role::Analyst)),
-            };
+            let reader = role_of(call, grantee.as_ref()).await?;
             let Some(reader) = reader.filter(|reader| !holders.shut_out.contains(&reader.name)) else { continue };
             match call.check_role_reads(&reader, tables).await {
                 Ok(grounds) => holders.grounds.extend(grounds),
@@ -182,6 +177,31 @@ impl Intent {
         }
         Ok(())
     }
+}
+
+/// The roles that need the rights to what a capture is made of: its owner or, if that has been dropped, its grantees.
+pub(crate) async fn answering_for(call: &Call, capture: &Entry) -> Result<Vec<User>> {
+    let mut roles = Vec::from_iter(call.authority.now(&capture.owner).await?);
+    if roles.is_empty() {
+        for grant in &capture.annotations.grants.0 {
+            roles.extend(role_of(call, grant.grantee.as_ref()).await?);
+        }
+    }
+    Ok(roles)
+}
+
+/// Absent if it has been dropped.
+async fn role_of(call: &Call, grantee: Option<&RoleRef>) -> Result<Option<User>> {
+    match grantee {
+        Some(role) => call.authority.now(role).await,
+        None => Ok(Some(User::new(PUBLIC, Role::Analyst))),
+    }
+}
+
+/// A refusal, with the hint that it is the rights of this owner which count.
+pub(crate) fn as_its_owners(error: Error, owner: &str) -> Error {
+    let hint = format!("A capture is made with the rights of its owner, {owner}. Grant them, or change the owner.");
+    if error.code == Code::NOT_PERMITTED { error.with_hint(hint) } else { error }
 }
 
 fn check_may_create(call: &Call, from: &Making, or_replace: bool, current: Option<&Entry>) -> Result<()> {

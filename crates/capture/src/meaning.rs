@@ -9,8 +9,8 @@
 use std::collections::BTreeSet;
 
 use algebra::{Fresh, Plan};
-use exact::Result;
-use language::{CreateCapture, Relations};
+use exact::{Expr, Result};
+use language::{CreateCapture, Definition, Field, Relations};
 use tables::{Origin, Transaction};
 
 use crate::build::OwnTables;
@@ -90,7 +90,7 @@ pub(crate) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
         let tables = OwnTables::of(transaction, origin).await?;
         let over = Vec::from_iter(tables.scope.stored.values().map(|found| found.entry.clone()));
         let over_todays_views =
-            async |text: String| transaction.write_out_views_over(&text, &over, origin.dates).await.map(|it| it.text);
+            async |text: String| transaction.write_out_over(&text, &over, origin.dates).await.map(|it| it.text.text);
         let (kept, today) =
             (tables.narrowed(&origin.over_tables)?, over_todays_views(tables.narrowed(&origin.definition)?).await?);
         if kept == today {
@@ -104,9 +104,11 @@ pub(crate) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
     comparing.await.or_else(|error: exact::Error| if is_of_the_text(&error) { Ok(false) } else { Err(error) })
 }
 
-fn query_of(text: &str, tables: &dyn Relations, origin: &Origin) -> Result<(Plan, Vec<language::Field>)> {
-    let query = binder_of(origin, tables).capture(&CreateCapture::parse(text)?)?.query;
-    Ok((plain_form(query.plan), query.fields))
+/// With the scopes of its classes, which may call functions too.
+fn query_of(text: &str, tables: &dyn Relations, origin: &Origin) -> Result<(Plan, Vec<Field>, Vec<Expr>)> {
+    let Definition { query, declaration, .. } = binder_of(origin, tables).capture(&CreateCapture::parse(text)?)?;
+    let scopes = declaration.classes.into_iter().filter_map(|class| class.scope);
+    Ok((plain_form(query.plan), query.fields, scopes.collect()))
 }
 
 /// Whether it would come again, as that of an unreachable node or a cancelled statement need not.

@@ -4,14 +4,13 @@
 //! A scenario's own name is looked up each time it is used, so replacing a scenario changes those that are stacked on it. It is written
 //! out before a statement is bound; nothing after that knows of names.
 
-use std::sync::Arc;
-
 use exact::{Code, Dates, Error, Result};
 use itertools::Itertools;
 use language::{Class, Command, CreateCapture, CreateScenario, Declaration, Mention, Name, Statement, WhatIf};
-use statement::{Call, Scope};
+use statement::{Call, Extent, Scope};
 use tables::{
-    Binding, Body, Calls, Describe, Entry, Kind, NamedScenario, PinnedTable, Publication, Transaction, unknown,
+    Binding, Body, Calls, Describe, Entry, Kind, NamedScenario, PinnedTable, Publication, Reader, Transaction, Uses,
+    WrittenOut, unknown,
 };
 
 use crate::build::in_definition;
@@ -25,13 +24,15 @@ const TEXT_BYTES_MAX: usize = 256 << 10;
 /// `CREATE SCENARIO`. `text` has its statements as they are to be kept.
 pub async fn create(call: &Call, create: &CreateScenario, text: String, describe: &Describe<'_>) -> Result<()> {
     let name = &create.name.text;
+    tables::check_no_identity(Kind::Scenario, name)?;
     call.transaction.check_no_schema(name).await?;
     let entries = call.transaction.entries().await?;
     let declarations: Vec<_> =
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
     create.what_if.check_parameters(&declarations)?;
     let body = bind(call, &create.what_if, (text, call.dates), &[], describe).await?;
-    write_out(&call.transaction, create.what_if.clone(), Some(create), &mut vec![], call.dates).await?;
+    // Only for its size, and for a ring. Its rights are those of whoever uses it.
+    _ = write_out(&call.transaction, create.what_if.clone(), Some(create), Reader::nobody(call.dates)).await?;
 
     let entry = Entry::new(call.user.reference(), language::Table::of_fields(name, &[]), vec![], body);
     let intent = Intent::Create {
@@ -101,9 +102,11 @@ pub(crate) async fn lines_needed(
 ) -> Result<Vec<String>> {
     let (transaction, mut all) = (&call.transaction, vec![]);
     for name in names {
-        let (mut lines, mut used) = (vec![], vec![]);
-        let what_if = written_out(transaction, WhatIf::default().after(name.clone()), &mut used, call.dates).await?;
-        used.iter().try_for_each(|scenario| call.user.check(Some(language::Privilege::Usage), scenario))?;
+        let (mut lines, judge) = (vec![], call.judge());
+        let reader = Reader { dates: call.dates, rights: Some(&judge) };
+        let WrittenOut { text: what_if, uses } =
+            written_out(transaction, WhatIf::default().after(name.clone()), reader).await?;
+        call.rest_on(&judge.judge(&uses, Extent::Definitions, &|_| true).await?).await?;
         for step in what_if.steps() {
             let Some(target) = step.table() else {
                 // Only a constant widens what the owner has written.
@@ -149,37 +152,31 @@ fn named_as_in(pinned: &[PinnedTable], now: &Entry) -> language::Table {
     table
 }
 
-/// The statements, with the named scenarios among them written out. Those are added to the `used`.
-pub async fn written_out(
-    transaction: &Transaction,
-    what_if: WhatIf,
-    used: &mut Vec<Arc<Entry>>,
-    reader: Dates,
-) -> Result<WhatIf> {
-    write_out(transaction, what_if, None, used, reader).await
+/// The statements, with the named scenarios among them written out.
+pub async fn written_out(transaction: &Transaction, what_if: WhatIf, reader: Reader<'_>) -> Result<WrittenOut<WhatIf>> {
+    write_out(transaction, what_if, None, reader).await
 }
 
 async fn write_out(
     transaction: &Transaction,
     mut what_if: WhatIf,
     creating: Option<&CreateScenario>,
-    used: &mut Vec<Arc<Entry>>,
-    reader: Dates,
-) -> Result<WhatIf> {
-    let (mut uses, mut bytes) = (0, creating.map_or(0, |create| create.text.len()));
+    reader: Reader<'_>,
+) -> Result<WrittenOut<WhatIf>> {
+    let (mut uses, mut count, mut bytes) = (Uses::default(), 0, creating.map_or(0, |create| create.text.len()));
     loop {
-        if uses > USES_MAX || bytes > TEXT_BYTES_MAX {
+        if count > USES_MAX || bytes > TEXT_BYTES_MAX {
             let limit = format!("{USES_MAX} uses of a name, or {} KiB", TEXT_BYTES_MAX >> 10);
             return Err(Error::new(Code::LIMIT_EXCEEDED, format!("the named scenarios come to more than {limit}")));
         }
         let Some(name) = what_if.first_use() else {
             for place in what_if.calling_functions() {
                 let step = &what_if.steps()[place];
-                let written = Box::pin(transaction.write_out(&step.in_statement(), reader, used)).await;
+                let written = Box::pin(transaction.write_out_asked(&step.in_statement(), reader)).await;
                 let written = written.map_err(|error| Error { position: None, ..error })?;
-                what_if = what_if.with_step_written_out(place, &written.text)?;
+                what_if = what_if.with_step_written_out(place, &uses.take_in(written).text)?;
             }
-            return what_if.check_size().map(|()| what_if);
+            return what_if.check_size().map(|()| WrittenOut { text: what_if, uses });
         };
         if creating.is_some_and(|create| create.name.text == name.text) {
             let message = format!("scenario \"{}\" would be stacked on itself", name.text);
@@ -188,15 +185,16 @@ async fn write_out(
         let found = transaction.find(&name.text).await?.ok_or_else(|| unknown(Kind::Scenario, name))?;
         found.entry.expect(Kind::Scenario).map_err(|error| error.at(name.position))?;
         transaction.note_read(&name.text);
-        used.push(found.entry.clone());
+        uses.add_scenario(found.entry.clone());
         let text = found.entry.scenario_text().expect("it is a scenario");
-        (uses, bytes) = (uses + 1, bytes + text.len());
+        (count, bytes) = (count + 1, bytes + text.len());
         let mut written = what_if.with_first_use_written_out(text, text)?;
-        if written.steps().iter().any(|step| step.is_joined) || !transaction.is_as_written(&found.entry, reader).await?
+        if written.steps().iter().any(|step| step.is_joined)
+            || !transaction.is_as_written(&found.entry, reader.dates).await?
         {
-            let resolved = Box::pin(transaction.write_out_scenario(&found.entry, reader, used)).await;
+            let resolved = Box::pin(transaction.write_out_scenario(&found.entry, reader)).await;
             let resolved = resolved.map_err(|error| Error { position: Some(name.position), ..error })?;
-            written = what_if.with_first_use_written_out(text, &resolved)?;
+            written = what_if.with_first_use_written_out(text, &uses.take_in(resolved))?;
         }
         what_if = written;
     }

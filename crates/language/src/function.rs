@@ -14,7 +14,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use exact::{Function, Result, Type};
+use exact::{Error, Function, Result, Type};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use sqlparser::tokenizer::Token;
@@ -28,6 +28,10 @@ use crate::{Mention, Name, Rewritten, quote, string_literal};
 pub(crate) const DEFINITION: &str = "as defined";
 /// Stands for a definition inside itself. It has only the signature.
 pub(crate) const CYCLE: &str = "as being defined";
+/// Stands for an overload that cannot be given. It has the signature, and the code, message and hint of the error for calling it.
+pub(crate) const WITHHELD: &str = "as withheld";
+/// The functions that carry a definition.
+pub(crate) const CARRIERS: [&str; 3] = [DEFINITION, CYCLE, WITHHELD];
 
 /// `CREATE [OR REPLACE] FUNCTION`
 #[derive(Clone, Debug)]
@@ -114,6 +118,17 @@ impl Signature {
     pub fn cycle(&self, name: &str) -> String {
         format!("{}({})", quote(CYCLE), self.heading(name))
     }
+
+    /// The same without its body. A call that means it gets the error.
+    pub fn withheld(&self, name: &str, error: &Error) -> String {
+        let parts = [error.code.as_str(), &error.message, error.hint.as_deref().unwrap_or_default()];
+        format!("{}({}, {})", quote(WITHHELD), self.heading(name), parts.map(string_literal).join(", "))
+    }
+
+    /// Whether the error is one of rights or of names, which would come again.
+    pub fn can_withhold_for(error: &Error) -> bool {
+        ["0A", "3F", "42", "55"].iter().any(|class| error.code.as_str().starts_with(class))
+    }
 }
 
 impl fmt::Display for Returns {
@@ -141,10 +156,17 @@ pub fn function_name(identity: &str) -> &str {
     identity.rsplit_once('(').map_or(identity, |(name, _)| name)
 }
 
+/// Whether some function could have this [identity](Signature::identity).
+pub fn is_identity(name: &str) -> bool {
+    let Some((_, types)) = name.strip_suffix(')').and_then(|name| name.rsplit_once('(')) else { return false };
+    types.is_empty() || types.split(", ").all(|name| crate::parse::type_named(name).is_some_and(|ty| ty.name() == name))
+}
+
 /// Whether a call of this name is never one of a user's function.
 pub fn is_built_in(name: &str) -> bool {
     has_own_rule(name)
-        || ["random", "as stored", DEFINITION, CYCLE].contains(&name)
+        || ["random", "as stored"].contains(&name)
+        || CARRIERS.contains(&name)
         || ANSWER_FUNCTIONS.contains(&name)
         || ["pg_catalog.", "whatif."].iter().any(|schema| name.starts_with(schema))
         || Function::named(name).is_ok()
@@ -203,6 +225,12 @@ pub fn without_definitions(text: String) -> String {
     text.chars().zip(1..).filter(is_kept).map(|it| it.0).collect()
 }
 
+/// Whether a call that has the `given` definition means what one with the `captured` does. An overload that was withheld was not called.
+pub fn stands_for(given: &str, captured: &str) -> bool {
+    let heading = |text: &str| raw_tokens(text).ok()?.into_iter().nth(2).map(|it| it.token);
+    given == captured || (captured.starts_with(&quote(WITHHELD)) && heading(given) == heading(captured))
+}
+
 /// The definitions that a text's own calls have been given, each as it is written there.
 pub fn definitions_in(text: &str) -> Vec<String> {
     let written = |span: Range<u32>| String::from_iter(text.chars().skip(span.start as usize - 1).take(span.len()));
@@ -211,14 +239,14 @@ pub fn definitions_in(text: &str) -> Vec<String> {
 
 /// Each with the comma after it.
 fn spans_of_definitions(text: &str) -> Vec<Range<u32>> {
-    if !text.contains(DEFINITION) {
+    if !CARRIERS.iter().any(|carrier| text.contains(carrier)) {
         return vec![];
     }
     let mut tokens = raw_tokens(text).unwrap_or_default();
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
     let (mut spans, mut at) = (vec![], 0);
     while at + 1 < tokens.len() {
-        if matches!(&tokens[at].token, Token::Word(word) if [DEFINITION, CYCLE].contains(&&*word.value))
+        if matches!(&tokens[at].token, Token::Word(word) if CARRIERS.contains(&&*word.value))
             && tokens[at + 1].token == Token::LParen
             && let Some(length) = closing_parenthesis(&tokens[at + 1..])
         {

@@ -44,7 +44,7 @@ pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter}
 pub use external::{CatalogTable, CreateExternalTable, StoredAs, Whereabouts};
 pub use function::{
     CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, definitions_in, function_name, is_built_in,
-    without_definitions,
+    is_identity, stands_for, without_definitions,
 };
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;

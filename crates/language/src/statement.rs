@@ -552,6 +552,11 @@ impl CreateCapture {
         self.definition_with(&self.allow.lines)
     }
 
+    /// The same, with the calls in its lines of `ALLOW` as they were written.
+    pub fn definition_with_plain_lines(&self) -> String {
+        self.definition_with(&Vec::from_iter(self.allow.lines.iter().cloned().map(crate::without_definitions).unique()))
+    }
+
     /// The inverse of [`CreateCapture::definition`].
     pub fn parse(definition: &str) -> Result<CreateCapture> {
         match Statement::parse(definition)?.command {

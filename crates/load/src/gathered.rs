@@ -2,7 +2,7 @@
 //!
 //! Drivers send a frame or a batch as one statement for each row, and a synced file for each takes milliseconds. So only the
 //! first rows for a table are written at once. Those that follow are checked and wait here, until they are many or the session
-//! comes to anything but another `INSERT`. A savepoint is such a thing, so whatever undoes a statement undoes all that waits.
+//! comes to anything but another `INSERT` that reads nothing. A savepoint is such a thing, so whatever undoes a statement undoes all that waits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -53,6 +53,11 @@ impl Gathered {
         self.0.lock().rows.get(table).cloned().unwrap_or_default()
     }
 
+    /// Whether any wait for this table.
+    fn has_rows_for(&self, table: &str) -> bool {
+        self.0.lock().rows.get(table).is_some_and(|rows| !rows.is_empty())
+    }
+
     /// Whether a run is under way.
     pub fn is_open(&self) -> bool {
         !self.0.lock().rows.is_empty()
@@ -80,6 +85,20 @@ impl Gathered {
             write_rows(call, loader, &table.entry, &rows).await?;
         }
         Ok(())
+    }
+}
+
+impl Loader {
+    /// Ends the block's run, for an `INSERT` that has turned out to read. True if there was one: its tables have other versions now.
+    pub async fn end_run_of_inserts(&self, call: &Call) -> Result<bool> {
+        let Some(gathered) = self.gathered.as_ref().filter(|gathered| gathered.is_open()) else { return Ok(false) };
+        gathered.finish(call, self).await.map(|()| true)
+    }
+
+    /// To be called before a table is read. The reader would miss its transaction's own rows, and so would the constraints.
+    pub fn assert_no_rows_wait_for(&self, table: &str) {
+        let has_rows = self.gathered.as_ref().is_some_and(|gathered| gathered.has_rows_for(table));
+        assert!(!has_rows, "\"{table}\" is read while its rows wait");
     }
 }
 

@@ -42,7 +42,7 @@ pub(crate) async fn recorded(
         let describing = async move {
             let has_strings = !question.starts_with('(');
             match Transaction::reading(cluster).write_out_question(old, &question).await {
-                Ok(question) => describe(question).await.inspect(|described| {
+                Ok(question) => describe(question.text).await.inspect(|described| {
                     has_moved.fetch_or(has_strings && described.iter().any(|it| it.has_moved_inside), Relaxed);
                 }),
                 Err(error) => Calls::undescribed(error),

@@ -60,7 +60,7 @@ pub(crate) fn converted(body: &[u8], entry: &Entry, of_its_lakes: Option<&'stati
         let is_of_format_2 = format::version_of(encoded.bytes()) == v2::FORMAT;
         let by_marks = if is_of_format_2 { v2::review(&mut capture, origin) } else { of_its_lakes };
         let doubt = bind_again(&mut capture, origin).or(by_marks).or_else(|| v4::doubt(&capture, origin));
-        Ok(with_doubt(origin.clone(), capture, name, doubt))
+        Ok(with_doubt(with_lines_as_written(origin.clone()), capture, name, doubt))
     };
     match contained(review) {
         Ok(body) => Some(Entry { body, ..entry.clone() }),
@@ -68,6 +68,15 @@ pub(crate) fn converted(body: &[u8], entry: &Entry, of_its_lakes: Option<&'stati
             tracing::error!(name, cause = cause.message, "an entry cannot be migrated, and is kept as it was");
             None
         }
+    }
+}
+
+/// In format 4, a line that `ALTER CAPTURE` added has the definitions of its functions in it, which no refresh would renew.
+fn with_lines_as_written(origin: Origin) -> Origin {
+    let has_definitions = language::without_definitions(origin.definition.clone()) != origin.definition;
+    match has_definitions.then(|| CreateCapture::parse(&origin.definition)) {
+        Some(Ok(create)) => Origin { definition: create.definition_with_plain_lines(), ..origin },
+        _ => origin,
     }
 }
 

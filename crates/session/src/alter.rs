@@ -252,7 +252,8 @@ async fn drop_broken_views(call: &Call, resolver: Resolver<'_>, new: &Entry) -> 
     for view in call.transaction.views_over(new.id).await? {
         let name = &view.table.name;
         let statement = Statement::parse(&format!("SELECT * FROM {}", quote_with_schema(name)))?;
-        let bound = |transaction| describe(Resolver { transaction, scenario: None, ..resolver }, &statement, 0);
+        let resolver = Resolver { scenario: None, is_for_client: false, ..resolver };
+        let bound = |transaction| describe(Resolver { transaction, ..resolver }, &statement, 0);
         match bound(&after).await {
             Ok(_) => {}
             Err(error) if is_proof(&error) && bound(&before).await.is_ok() => {

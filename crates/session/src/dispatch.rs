@@ -38,6 +38,8 @@ pub(crate) fn describe_at<'a>(
 ) -> BoxFuture<'a, Result<(Description, ResultShape)>> {
     let describing = async move {
         let (resolved, names) = resolver.resolve(statement, depth).await?;
+        let allowed = access::check_definitions(resolver, &resolved.statement().command, &names).await;
+        allowed.map_err(|error| resolved.blame(error))?;
         let dates = date_style::dates(resolver.dates, &resolved, &names, depth);
         describe_resolved(Resolver { dates, ..resolver }, resolved.statement(), names, point, depth)
             .await
@@ -126,6 +128,7 @@ async fn check_statements(resolver: Resolver<'_>, what_if: &WhatIf) -> Result<()
 pub(crate) async fn grain(resolver: Resolver<'_>, statement: &Statement) -> Result<Option<Grain>> {
     let (resolved, mut names) = resolver.resolve(statement, 0).await?;
     let Command::Select { explain: None, select, .. } = &resolved.statement().command else { return Ok(None) };
+    access::check_definitions(resolver, &resolved.statement().command, &names).await?;
     questions::describe(resolver, resolved.statement(), &mut names, &[], 0).boxed().await?;
     Grain::of(resolver.binder(&names.scope, &[]).query(select)?.plan, &names.scope).map(Some)
 }
@@ -206,6 +209,7 @@ pub(crate) fn run_inside<'a>(
             scenario: selected,
             key_rule: Default::default(),
             captured_by: call.has_captured_types.then_some(call),
+            is_for_client: true,
         };
         let has_untyped = || call.arguments.iter().any(|argument| matches!(argument, Argument::Untyped(_)));
         let as_described = match statement.command {
@@ -216,12 +220,18 @@ pub(crate) fn run_inside<'a>(
         };
         let call = as_described.as_deref().unwrap_or(call);
         let resolver = Resolver { arguments: &call.arguments, ..resolver };
-        let (resolved, names) = resolver.resolve(statement, depth).await?;
+        let (mut resolved, mut names) = resolver.resolve(statement, depth).await?;
+        // Only now is it known whether an `INSERT` reads: a function may have brought a subquery.
+        if matches!((&statement.command, &resolved.statement().command), (Command::Insert(_), Command::Change(_)))
+            && loader.end_run_of_inserts(call).boxed().await?
+        {
+            (resolved, names) = resolver.resolve(statement, depth).boxed().await?;
+        }
         let command = &resolved.statement().command;
         if call.settings.is_read_only() {
             access::check_read_only(command)?;
         }
-        let guard = access::clear(call, command, &names).await.map_err(|error| resolved.blame(error))?;
+        let guard = access::clear(call, resolved.statement(), &names).await.map_err(|error| resolved.blame(error))?;
         let dates = date_style::dates(resolver.dates, &resolved, &names, depth);
         let resolver = Resolver { dates, ..resolver };
         let with_dates = (dates != call.dates).then(|| Box::new(Call { dates, ..call.clone() }));
@@ -290,9 +300,12 @@ async fn run_resolved(
     if !names.inner.is_empty() {
         questions::leave_dropped_tables(resolver, &mut names, depth).boxed().await?;
     }
-    let Names { mut scope, mentioned, what_if, inner, .. } = names;
+    let Names { mut scope, mentioned, what_if, inner, of_scenarios, .. } = names;
+    if !matches!(statement.command, Command::Insert(_)) {
+        scope.stored.keys().for_each(|name| loader.assert_no_rows_wait_for(name));
+    }
     if call.settings.is_serializable() {
-        let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, name));
+        let read = scope.stored.keys().filter(|name| !access::only_appends_to(&statement.command, &of_scenarios, name));
         read.for_each(|name| call.transaction.note_read(name));
     }
     if !call.is_autocommit && scope.views.is_empty() {
@@ -441,7 +454,11 @@ async fn carry_out(
             build::accept(call, scope, &alter.name).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
         Command::AlterCapture(alter) => {
-            build::alter(call, scope, alter).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
+            let Command::AlterCapture(written) = &resolved.qualified.command else { unreachable!("the command stays") };
+            build::alter(call, scope, alter, &written.lines)
+                .boxed()
+                .await
+                .map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
         Command::CreateScenario(create) => {
             let text = resolved.kept_text.clone().expect("it is a scenario's statement");

@@ -54,17 +54,21 @@ async fn stored_text(call: &Call, resolver: Resolver<'_>, create: &CreateFunctio
         return Err(Error::unsupported("a function that is temporary, or reads what is"));
     }
     let mut text = View { dates: call.dates, is_written: true, ..call.transaction.view_of(query).await? };
+    let mut captures = vec![];
+    for binding in text.inputs.iter().filter(|_| create.signature.is_quoted).chain(&text.asked) {
+        let found = call.transaction.find_by_id(binding.id, &binding.name).await?;
+        captures.extend(found.filter(|found| found.entry.kind() == Kind::Capture).map(|_| binding.clone()));
+    }
     text.inputs
         .retain(|input| !create.signature.is_quoted && input.name != create.signature.identity(&create.name.text));
-    text.asked.clear();
-    Ok(text)
+    Ok(View { asked: captures, ..text })
 }
 
 async fn check(call: &Call, resolver: Resolver<'_>, query: &str) -> Result<()> {
     let statement = Statement::parse(query)?;
     let (resolved, mut names) = resolver.resolve(&statement, 0).await?;
     let command = &resolved.statement().command;
-    access::clear(call, command, &names).await?;
+    access::clear(call, resolved.statement(), &names).await?;
     Box::pin(crate::questions::describe(resolver, resolved.statement(), &mut names, &[], 0)).await?;
     let Command::Select { select, .. } = command else { unreachable!("it is a query") };
     resolver.binder(&names.scope, &[]).fields(select).map(drop)

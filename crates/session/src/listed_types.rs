@@ -77,6 +77,6 @@ fn of_capture(entry: &Entry) -> Vec<Field> {
 pub(crate) async fn of_view(resolver: Resolver<'_>, entry: &Entry) -> Option<Vec<Field>> {
     let (schema, name) = entry.table.name.split_once('.').unwrap_or(("public", &entry.table.name));
     let statement = Statement::parse(&format!("SELECT * FROM {}.{}", quote(schema), quote(name))).ok()?;
-    let fields = describe(resolver, &statement, 0).await.ok()?.fields?;
+    let fields = describe(Resolver { is_for_client: false, ..resolver }, &statement, 0).await.ok()?.fields?;
     entry.table.columns.iter().map(|column| fields.iter().find(|field| field.name == column.name).cloned()).collect()
 }

@@ -10,8 +10,8 @@ use capture::{ask, scenarios};
 use cluster::Cluster;
 use exact::{Dates, Result};
 use language::{Answer, Argument, Binder, Command, Coordinate, Name, Qualifier, Statement, Step, WhatIf, truncated};
-use statement::{Authority, Scope, User};
-use tables::{Entry, Kind, Transaction};
+use statement::{Authority, Judge, Scope, User};
+use tables::{Entry, Kind, Reader, Transaction, Uses};
 
 use crate::questions::Question;
 use crate::resolve::without_position;
@@ -35,9 +35,20 @@ pub(crate) struct Resolver<'a> {
     pub key_rule: statement::KeyRule,
     /// Present inside a question that [has captured types](statement::Call::has_captured_types). Its own are described with those.
     pub captured_by: Option<&'a statement::Call>,
+    /// False if the client gets nothing of the statement but its columns, and none of its errors. Then no right is needed.
+    pub is_for_client: bool,
 }
 
 impl<'a> Resolver<'a> {
+    pub fn judge(&self) -> Judge<'a> {
+        Judge { transaction: self.transaction, authority: self.authority, askers: std::slice::from_ref(self.user) }
+    }
+
+    /// For whom texts are written out. The `judge` is its own.
+    pub fn reader<'r>(&self, judge: &'r Judge<'_>) -> Reader<'r> {
+        Reader { dates: self.dates, rights: self.is_for_client.then_some(judge) }
+    }
+
     /// For a statement that is only described, at this point.
     pub fn binder(&self, scope: &'a Scope, point: &[Coordinate]) -> Binder<'a> {
         let mut binder = Binder::new(scope, self.arguments).at_time(self.transaction.began_at).with_dates(self.dates);
@@ -55,12 +66,10 @@ pub(crate) struct Names {
     pub what_if: WhatIf,
     /// The statements in `FROM`, one for each place where such a one is read.
     pub inner: Vec<Question>,
-    /// The named scenarios that it uses, the views in its questions, its functions, and what those read.
-    pub written_out: Vec<Arc<Entry>>,
-    /// What its own text names, if views have been written out since.
-    pub before_views: Option<Box<Scope>>,
-    /// Whether it is a write whose own text also reads its table.
-    pub reads_its_target: bool,
+    /// The names that its scenarios bring, also those in strings.
+    pub of_scenarios: BTreeSet<String>,
+    /// Its views, functions and named scenarios, and what those read.
+    pub uses: Uses,
 }
 
 impl Names {
@@ -95,11 +104,9 @@ impl Names {
         }
 
         lookup.forget_idle_tables(asked, &mentioned, &what_if);
-        let Lookup { scope, inner, written_out, .. } = lookup;
+        let Lookup { scope, inner, of_scenarios, uses, .. } = lookup;
         let inner = Question::at_each_place(&inner, &scope, &what_if, &mentioned);
-        let reads_its_target =
-            matches!(&statement.command, Command::Change(step) if step.relations().contains(&step.target.text));
-        Ok(Names { scope, mentioned, what_if, inner, written_out, reads_its_target, before_views: None })
+        Ok(Names { scope, mentioned, what_if, inner, of_scenarios, uses })
     }
 
     /// Whether the name is that of a table which one of the captures was made from, and which is not itself read.
@@ -119,7 +126,8 @@ struct Lookup<'a> {
     inner: BTreeMap<String, Arc<Statement>>,
     /// Those that are not empty.
     scenarios: Vec<WhatIf>,
-    written_out: Vec<Arc<Entry>>,
+    of_scenarios: BTreeSet<String>,
+    uses: Uses,
     /// How many of those scenarios, and of the scope's stored names, have been matched with each other. Both only grow.
     matched: Option<(usize, usize)>,
 }
@@ -135,7 +143,8 @@ impl<'a> Lookup<'a> {
             seen: BTreeSet::new(),
             inner: BTreeMap::new(),
             scenarios: vec![],
-            written_out: vec![],
+            of_scenarios: BTreeSet::new(),
+            uses: Uses::default(),
             matched: None,
         }
     }
@@ -204,10 +213,16 @@ impl<'a> Lookup<'a> {
 
     /// Looks up what the statement's own scenario brings, and gives it with named scenarios written out.
     async fn add_scenario(&mut self, mentioned: &BTreeSet<String>, what_if: WhatIf) -> Result<WhatIf> {
-        let what_if =
-            scenarios::written_out(self.transaction, what_if, &mut self.written_out, self.resolver.dates).await?;
+        let what_if = self.written_out(what_if).await?;
         let further = self.scenario_names(mentioned, &what_if).await?;
         self.add(further).await.map(|()| what_if)
+    }
+
+    /// The statements, with the named scenarios among them written out.
+    async fn written_out(&mut self, what_if: WhatIf) -> Result<WhatIf> {
+        let judge = self.resolver.judge();
+        let written = scenarios::written_out(self.transaction, what_if, self.resolver.reader(&judge)).await?;
+        Ok(self.uses.take_in(written))
     }
 
     /// The names that a scenario brings, if it is for the relations of these names.
@@ -216,7 +231,9 @@ impl<'a> Lookup<'a> {
             self.scenarios.push(what_if.clone());
             self.match_names().await?;
         }
-        ask::scenario_names(&self.scope, asked, what_if)
+        let names = ask::scenario_names(&self.scope, asked, what_if)?;
+        self.of_scenarios.extend(names.iter().cloned());
+        Ok(names)
     }
 
     /// Whether the statement or its scenario reads a capture, itself or in a question.
@@ -243,9 +260,8 @@ impl<'a> Lookup<'a> {
             }
             if let Some(question) = lookup.inner.get(&name).filter(|_| Answer::is_question(&name)) {
                 let what_if = question.command.what_if().cloned().flatten().unwrap_or_default();
-                let what_if =
-                    scenarios::written_out(self.transaction, what_if, &mut vec![], self.resolver.dates).await?;
-                pending.extend(what_if.names_read(question.relations()));
+                let read = question.relations();
+                pending.extend(lookup.written_out(what_if).await?.names_read(read));
             }
         }
         Ok(false)
@@ -291,15 +307,10 @@ impl<'a> Lookup<'a> {
 
     /// A question with its views written out. That has to come before it is put under a scenario, which its text lacks.
     async fn over_tables(&mut self, question: &Statement) -> Result<Statement> {
-        let rewritten = self.transaction.write_out(&question.text, self.resolver.dates, &mut self.written_out).await?;
-        if !rewritten.is_changed() {
-            return Ok(question.clone());
-        }
-        for mention in language::Mention::all_in(&question.text)? {
-            let found = self.transaction.find(&mention.name).await?;
-            self.written_out.extend(found.map(|found| found.entry).filter(|entry| entry.kind() == Kind::View));
-        }
-        Answer::question(&rewritten.text)
+        let judge = self.resolver.judge();
+        let written = self.transaction.write_out_asked(&question.text, self.resolver.reader(&judge)).await?;
+        let rewritten = self.uses.take_in(written);
+        if rewritten.is_changed() { Answer::question(&rewritten.text) } else { Ok(question.clone()) }
     }
 
     /// Gives the further names that its scenario brings.
@@ -325,10 +336,7 @@ impl<'a> Lookup<'a> {
             None => self.scope.get(Kind::Capture, capture).map(|found| &found.entry.table),
         };
         let table = table.map_err(without_position)?.clone();
-        *what_if =
-            scenarios::written_out(self.transaction, what_if.clone(), &mut self.written_out, self.resolver.dates)
-                .await
-                .map_err(without_position)?;
+        *what_if = self.written_out(what_if.clone()).await.map_err(without_position)?;
         let further = self.scenario_names(&BTreeSet::from([capture.text.clone()]), what_if).await?;
         let shape = self.scope.results.get(&capture.text).filter(|_| traced.is_none()).cloned();
         self.scope.results.extend(shape.map(|shape| (name.clone(), shape)));

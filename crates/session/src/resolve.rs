@@ -2,13 +2,12 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use exact::{Code, Dates, Error, Result};
+use exact::{Code, Error, Result};
 use language::{
     Command, CreateScenario, CreateView, Mention, Qualifier, Rewritten, Statement, is_temporary, without_definitions,
 };
-use tables::{Entry, RoleRef, SearchPath, Transaction};
+use tables::{RoleRef, SearchPath, WrittenOut};
 
 use crate::long_names::not_stored;
 use crate::names::{Names, Resolver};
@@ -72,20 +71,19 @@ impl Resolved<'_> {
         Ok(())
     }
 
-    /// Gives the functions that are called, and what they read.
-    async fn write_out_views(&mut self, transaction: &Transaction, dates: Dates) -> Result<Vec<Arc<Entry>>> {
-        let mut used = vec![];
-        let rewritten =
-            transaction.write_out(&self.qualified.text, dates, &mut used).await.map_err(without_position)?;
-        if !rewritten.is_changed() {
-            return Ok(used);
-        } else if !used.is_empty() && matches!(self.qualified.command, Command::CreateTable(_) | Command::AlterTable(_))
-        {
-            return Err(Error::unsupported("a user's function in the definition of a table"));
+    /// Writes out its views and functions.
+    async fn write_out(&mut self, resolver: &Resolver<'_>) -> Result<WrittenOut<()>> {
+        let (Statement { text, command, calls_functions, .. }, judge) = (&*self.qualified, resolver.judge());
+        let written = resolver.transaction.write_out(text, resolver.reader(&judge)).await;
+        let WrittenOut { text: rewritten, uses } = written.map_err(without_position)?;
+        if rewritten.is_changed() {
+            if *calls_functions && matches!(command, Command::CreateTable(_) | Command::AlterTable(_)) {
+                return Err(Error::unsupported("a user's function in the definition of a table"));
+            }
+            self.over_tables = Some(Statement::parse(&rewritten.text).map_err(without_position)?);
+            self.steps.push(rewritten);
         }
-        self.over_tables = Some(Statement::parse(&rewritten.text).map_err(without_position)?);
-        self.steps.push(rewritten);
-        Ok(used)
+        Ok(WrittenOut { text: (), uses })
     }
 }
 
@@ -103,7 +101,7 @@ impl Resolver<'_> {
         }
     }
 
-    /// As [`Transaction::catch_up`], for a statement and all that stand in its `FROM`. Without `names` it has failed.
+    /// As [`tables::Transaction::catch_up`], for a statement and all that stand in its `FROM`. Without `names` it has failed.
     async fn catch_up(&self, statement: &Statement, names: Option<&Names>) -> Result<bool> {
         let only_asks = statement.command.what_if().is_some()
             || matches!(statement.command, Command::DescribeCapture(_) | Command::ShowPolynomial { .. });
@@ -215,11 +213,9 @@ impl Resolver<'_> {
             resolved.kept_text = Some(text.map_err(without_position)?.text);
         }
         if (!names.scope.to_write_out.is_empty() || statement.calls_functions) && depth == 0 {
-            let used = resolved.write_out_views(self.transaction, self.dates).await?;
-            let (before_views, reads_its_target) = (Box::new(names.scope), names.reads_its_target);
+            let written = resolved.write_out(self).await?;
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
-            (names.before_views, names.reads_its_target) = (Some(before_views), reads_its_target);
-            names.written_out.extend(used);
+            names.uses.take_in(written);
         }
         match names.scope.to_write_out.first() {
             None => Ok((resolved, names)),

@@ -217,7 +217,11 @@ impl Session {
             return Ok(Some(Moment { seen, settings }));
         }
         let wanted = statement.relations();
-        if Writes::of(&statement.command) != Writes::Nothing || wanted.iter().all(|name| name.starts_with("whatif.")) {
+        // Until the statement is resolved, any call or scenario may read a table.
+        let may_read = statement.calls_functions
+            || statement.command.what_if().is_some_and(Option::is_some)
+            || wanted.iter().any(|name| !name.starts_with("whatif."));
+        if Writes::of(&statement.command) != Writes::Nothing || !may_read {
             return Ok(None);
         }
         self.begin_implicit_block();
@@ -231,7 +235,7 @@ impl Session {
     async fn whole_names(&self, statement: &Statement) -> Result<Vec<(u32, String)>> {
         let Some(path) = self.transaction().search_path(&self.search_path()).await? else { return Ok(vec![]) };
         let mut names = vec![];
-        for mention in Mention::all_in(&statement.text)? {
+        for mention in Mention::with_calls_in(&statement.text)? {
             names.extend(path.qualify(&mention)?.map(|whole| (mention.position(), whole)));
         }
         Ok(names)
@@ -355,6 +359,7 @@ impl Session {
             dates: settings.dates(),
             key_rule: Default::default(),
             captured_by: None,
+            is_for_client: true,
             search_path: &self.search_path(),
             user_schema: self.state.settings().user_schema(&self.current_user.name),
             scenario: settings.scenario(),
@@ -481,7 +486,8 @@ impl Session {
     /// Runs a statement, and commits it unless it is part of a block. By itself it is tried again after a conflict: the
     /// client has seen nothing yet, so it can as well have come a moment later.
     async fn run_in_transaction(&self, mut call: Call, statement: &Statement) -> Result<Outcome> {
-        let loader = self.loader().gathering_in((!call.is_autocommit).then(|| self.state.gathered.clone()));
+        let sees_waiting_rows = !call.is_autocommit && !self.looks_from_earlier();
+        let loader = self.loader().gathering_in(sees_waiting_rows.then(|| self.state.gathered.clone()));
         let mut precedence: Option<Precedence> = None;
         let mut attempts = 1;
         loop {
@@ -572,9 +578,14 @@ impl Session {
         Ok(())
     }
 
+    /// Whether the statement reads a frozen copy of the transaction.
+    fn looks_from_earlier(&self) -> bool {
+        matches!(self.moment, Some(Moment { seen: Seen::Everything(_), .. }))
+    }
+
     /// Has the block's transaction see all the rows that were inserted. A query of an earlier moment needs none of them.
     async fn write_gathered(&self) -> Result<()> {
-        if !self.state.gathered.is_open() || matches!(self.moment, Some(Moment { seen: Seen::Everything(_), .. })) {
+        if !self.state.gathered.is_open() || self.looks_from_earlier() {
             return Ok(());
         }
         let call = self.silent_call();
@@ -612,6 +623,7 @@ impl Session {
             dates: settings.dates(),
             key_rule: Default::default(),
             captured_by: None,
+            is_for_client: false,
             search_path: &["public".to_owned()],
             user_schema: None,
             scenario: None,

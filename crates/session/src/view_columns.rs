@@ -46,6 +46,7 @@ pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
                 scenario: None,
                 key_rule: KeyRule::Today,
                 captured_by: None,
+                is_for_client: false,
             };
             today.transaction.open_fresh().await?;
             // The strings of a call follow its asker's search path.
@@ -93,6 +94,7 @@ impl Guesses {
                 arguments: &[],
                 search_path,
                 dates: Dates::default(),
+                is_for_client: false,
                 ..resolver
             };
             for point in points_for(item) {

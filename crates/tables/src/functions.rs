@@ -59,7 +59,7 @@ impl Transaction {
             // It keeps none from being dropped, and so goes by their types. Another must not take the place of one that is gone.
             let known = Vec::from_iter(scenario.functions.iter().filter(|it| function_name(it) == call.name.name));
             for identity in &known {
-                if self.find(identity).await?.is_none() {
+                if self.find(identity).await?.is_none_or(|found| found.entry.kind() != Kind::Function) {
                     return Err(Mismatch::Gone.of_function(identity, holder));
                 }
             }

@@ -131,6 +131,7 @@ pub struct View {
     /// The tables, views and captures that it reads, and that cannot be dropped without it.
     pub inputs: Vec<Binding>,
     /// What its questions in parentheses name, and the captures that it names under a scenario. These can.
+    /// A function has here the captures that it looks up by name, as they were when it was made.
     pub asked: Vec<Binding>,
     /// What reading it gives, if a migration could not tell what it meant.
     pub refusal: Option<exact::Error>,

@@ -31,6 +31,15 @@ fn is_reserved(schema: &str) -> bool {
     schema.starts_with("pg_") || matches!(schema, "whatif" | "information_schema")
 }
 
+/// Fails if anything but a function is to have a name that only a function's entry may have.
+pub fn check_no_identity(kind: Kind, name: &str) -> Result<()> {
+    if kind == Kind::Function || !language::is_identity(name) {
+        return Ok(());
+    }
+    Err(Error::new(Code::new(b"42939"), format!("the name \"{name}\" is reserved"))
+        .with_hint("It is that of a function with the types of its parameters."))
+}
+
 /// That of the schema in which a relation is.
 pub fn schema_entry_of(relation: &str) -> &str {
     relation.find('.').map_or(PUBLIC_ENTRY, |dot| &relation[..=dot])
@@ -89,6 +98,7 @@ impl Transaction {
 
     /// Fails unless a relation of this kind can be in the schema that the name has.
     pub async fn check_schema_of(&self, kind: Kind, name: &str) -> Result<()> {
+        check_no_identity(kind, name)?;
         let Some((schema, _)) = name.rsplit_once('.') else { return Ok(()) };
         if schema == TEMPORARY_SCHEMA && kind != Kind::Capture {
             Ok(())
@@ -130,8 +140,15 @@ impl Transaction {
             }
         };
         let read = self.read.clone();
-        let path =
-            SearchPath { schemas: vec![], committed, own, contested: Mutex::default(), settled: BTreeMap::new(), read };
+        let path = SearchPath {
+            schemas: vec![],
+            committed,
+            own,
+            contested: Mutex::default(),
+            settled: BTreeMap::new(),
+            is_function: Mutex::default(),
+            read,
+        };
         schemas.retain(|schema| schema == PUBLIC || schema == TEMPORARY_SCHEMA || path.exists(&schema_entry(schema)));
         Ok((schemas != [PUBLIC] || has_temporary).then_some(SearchPath { schemas, ..path }))
     }
@@ -155,6 +172,8 @@ pub struct SearchPath {
     contested: Mutex<BTreeSet<String>>,
     /// What such names stand for.
     settled: BTreeMap<String, String>,
+    /// For each committed name that was taken for a function's, whether it is. Absent until that is settled.
+    is_function: Mutex<BTreeMap<String, Option<bool>>>,
     /// The transaction's, which depends on the names that were passed over too.
     read: Arc<Mutex<Reads>>,
 }
@@ -204,6 +223,11 @@ impl SearchPath {
         is_trusted: impl Fn(RoleRef) -> Trust,
     ) -> Result<bool> {
         let mut is_changed = false;
+        for (name, is_function) in self.is_function.get_mut().iter_mut().filter(|(_, known)| known.is_none()) {
+            let found = Found::readable_among(&self.committed, name).await?;
+            *is_function = Some(found.is_none_or(|found| found.entry.kind() == Kind::Function));
+            is_changed |= *is_function == Some(false);
+        }
         for bare in std::mem::take(self.contested.get_mut()) {
             let candidates = self.candidates(&bare);
             let mut doubted = vec![];
@@ -258,7 +282,17 @@ impl SearchPath {
     fn has_function(&self, name: &str) -> bool {
         let prefix = format!("{name}(");
         let mut all = self.committed.starting_with(&prefix).chain(self.own.keys().map(String::as_str));
-        all.any(|identity| identity.starts_with(&prefix) && self.exists(identity))
+        // Only an entry tells its kind, and reading one may take I/O.
+        let may_be_one = |identity: &str| match self.own.contains_key(identity) {
+            true => language::is_identity(identity),
+            false => *self.is_function.lock().entry(identity.to_owned()).or_default() != Some(false),
+        };
+        all.any(|identity| {
+            identity.starts_with(&prefix)
+                && language::function_name(identity) == name
+                && self.exists(identity)
+                && may_be_one(identity)
+        })
     }
 
     fn exists(&self, name: &str) -> bool {

@@ -3,6 +3,10 @@
 //! A relation gets the name that it has now, a view gives way to its query, and a subquery brings back columns that have
 //! been renamed, or hides those that have been added. A table in a scenario's statement may be one that only a capture
 //! still has, so unless it is as it was, it becomes a [`Reference`].
+//!
+//! No right is granted here. Each definition that is written out, and each relation that one reads, is noted as a [`Use`].
+
+mod functions;
 
 use std::sync::Arc;
 
@@ -19,11 +23,14 @@ use crate::entry::{Body, Entry, Found};
 use crate::records::{Binding, BoundColumn, Id, NamedScenario};
 use crate::reference::{Mismatch, Reference};
 use crate::transaction::Transaction;
+use crate::uses::{Reader, Use, Uses, WrittenOut};
 
 /// `CREATE OR REPLACE` can make a ring of views.
 const MAX_DEPTH: usize = 32;
 /// Views that read each other twice over grow exponentially.
 const MAX_WRITTEN_OUT_BYTES: usize = 1 << 20;
+/// A definition that is withheld takes time, and no room.
+const MAX_READ_BYTES: usize = 8 * MAX_WRITTEN_OUT_BYTES;
 /// Of an input whose columns are brought back.
 const ALIAS: &str = "input";
 /// Makes a statement of a named scenario's text.
@@ -37,55 +44,57 @@ impl NamedScenario {
 }
 
 impl Transaction {
-    /// The statement with a subquery in the place of each view that it reads, for a binder with these settings.
-    pub async fn write_out_views(&self, statement: &str, reader: Dates) -> Result<Rewritten> {
-        self.write_out(statement, reader, &mut vec![]).await
+    /// A client's statement or a capture's definition, with a subquery in the place of each view that it reads, and with the
+    /// definitions of the functions that it calls. Its questions are left as they are.
+    pub async fn write_out(&self, statement: &str, reader: Reader<'_>) -> Result<WrittenOut> {
+        let (mentions, notes) = (Mention::all_in(statement)?, Mutex::default());
+        let text = Writer::new(self, mentions, reader, &notes).write(statement, None).await?;
+        Ok(WrittenOut { text, uses: notes.into_inner().uses })
     }
 
-    /// The same. The functions that it comes to call, and what those read, are added to the `used`: no view lends a right to them.
-    pub async fn write_out(&self, statement: &str, reader: Dates, used: &mut Vec<Arc<Entry>>) -> Result<Rewritten> {
-        let noted = Mutex::default();
-        let rewritten = Writer::new(self, Mention::all_in(statement)?, reader, &noted).write(statement, None).await?;
-        used.extend(noted.into_inner());
-        Ok(rewritten)
+    /// The same for a statement that is all scenario or question.
+    pub async fn write_out_asked(&self, statement: &str, reader: Reader<'_>) -> Result<WrittenOut> {
+        let notes = Mutex::default();
+        let writer = Writer { is_asked: true, ..Writer::new(self, Mention::all_in(statement)?, reader, &notes) };
+        let text = writer.write(statement, None).await?;
+        Ok(WrittenOut { text, uses: notes.into_inner().uses })
     }
 
     /// The same over just these tables, whose names and columns' names are taken for those that they have here.
-    pub async fn write_out_views_over(
-        &self,
-        statement: &str,
-        tables: &[Arc<Entry>],
-        reader: Dates,
-    ) -> Result<Rewritten> {
-        let noted = Mutex::default();
-        let writer = Writer { over: Some(tables), ..Writer::new(self, Mention::all_in(statement)?, reader, &noted) };
-        writer.write(statement, None).await
+    pub async fn write_out_over(&self, statement: &str, tables: &[Arc<Entry>], dates: Dates) -> Result<WrittenOut> {
+        let (mentions, notes) = (Mention::all_in(statement)?, Mutex::default());
+        let writer = Writer { over: Some(tables), ..Writer::new(self, mentions, Reader::nobody(dates), &notes) };
+        let text = writer.write(statement, None).await?;
+        Ok(WrittenOut { text, uses: notes.into_inner().uses })
     }
 
-    /// A named scenario's statements, with the views that they read written out. For `used` see [`Transaction::write_out`].
-    pub async fn write_out_scenario(
-        &self,
-        scenario: &Entry,
-        reader: Dates,
-        used: &mut Vec<Arc<Entry>>,
-    ) -> Result<String> {
+    /// A named scenario's statements.
+    pub async fn write_out_scenario(&self, scenario: &Entry, reader: Reader<'_>) -> Result<WrittenOut<String>> {
         let Body::Scenario(NamedScenario { text, dates, .. }) = &scenario.body else {
             unreachable!("it is a scenario")
         };
-        let (statement, noted) =
-            (with_literals_as_stored(&NamedScenario::statement(text), *dates, reader), Mutex::default());
-        let writer = Writer::new(self, Mention::all_within(&statement)?, reader, &noted);
-        let written = writer.write(&statement, Some(scenario)).await?.text.split_off(SCENARIO_HEAD.len());
-        used.append(&mut noted.lock());
-        Ok(written)
+        let statement = with_literals_as_stored(&NamedScenario::statement(text), *dates, reader.dates);
+        self.write_out_part(scenario, SCENARIO_HEAD, &statement, reader).await
     }
 
     /// One of the questions in a view or a named scenario.
-    pub async fn write_out_question(&self, holder: &Entry, question: &str) -> Result<String> {
+    pub async fn write_out_question(&self, holder: &Entry, question: &str) -> Result<WrittenOut<String>> {
         const HEAD: &str = "SELECT 1 FROM ";
-        let (statement, noted) = (format!("{HEAD}{question}"), Mutex::default());
-        let writer = Writer::new(self, Mention::all_within(&statement)?, Dates::default(), &noted);
-        Ok(writer.write(&statement, Some(holder)).await?.text.split_off(HEAD.len()))
+        self.write_out_part(holder, HEAD, &format!("{HEAD}{question}"), Reader::nobody(Dates::default())).await
+    }
+
+    /// What follows the `head` of a statement, and is a scenario or a question of the `holder`.
+    async fn write_out_part(
+        &self,
+        holder: &Entry,
+        head: &str,
+        statement: &str,
+        reader: Reader<'_>,
+    ) -> Result<WrittenOut<String>> {
+        let notes = Mutex::default();
+        let writer = Writer { is_asked: true, ..Writer::new(self, Mention::all_within(statement)?, reader, &notes) };
+        let text = writer.write(statement, Some(holder)).await?.text.split_off(head.len());
+        Ok(WrittenOut { text, uses: notes.into_inner().uses })
     }
 
     /// Whether a named scenario's text is sure to need no writing out, which is quick to tell.
@@ -121,20 +130,64 @@ struct Writer<'a> {
     depth: usize,
     /// The only tables that views may read, if not all.
     over: Option<&'a [Arc<Entry>]>,
-    reader: Dates,
+    reader: Reader<'a>,
     /// The functions whose definitions the text is in.
-    within: &'a [Id],
-    used: &'a Mutex<Vec<Arc<Entry>>>,
+    functions: &'a [Id],
+    /// The use whose definition the text is.
+    within: Option<usize>,
+    /// Whether all of the text is in a scenario or a question.
+    is_asked: bool,
+    /// Whether it is in one of several functions that a call could mean.
+    is_in_overload: bool,
+    notes: &'a Mutex<Notes>,
+}
+
+/// What the writers of one statement share.
+#[derive(Default)]
+struct Notes {
+    uses: Uses,
+    /// Of the definitions that have been read, also those that were then withheld.
+    read_bytes: usize,
 }
 
 impl<'w> Writer<'w> {
     fn new(
         transaction: &'w Transaction,
         mentions: Vec<Mention>,
-        reader: Dates,
-        used: &'w Mutex<Vec<Arc<Entry>>>,
+        reader: Reader<'w>,
+        notes: &'w Mutex<Notes>,
     ) -> Writer<'w> {
-        Writer { transaction, mentions, depth: 0, over: None, reader, within: &[], used }
+        Writer {
+            transaction,
+            mentions,
+            depth: 0,
+            over: None,
+            reader,
+            functions: &[],
+            within: None,
+            is_asked: false,
+            is_in_overload: false,
+            notes,
+        }
+    }
+
+    fn is_asked_at(&self, mention: &Mention) -> bool {
+        self.is_asked || mention.is_in_scenario || mention.is_in_question
+    }
+
+    /// Gives the use's place.
+    async fn note(&self, entry: &Arc<Entry>, is_asked: bool) -> Result<usize> {
+        let used = Use { entry: entry.clone(), within: self.within, is_asked };
+        if let Some(rights) = self.reader.rights.filter(|_| self.is_in_overload) {
+            rights.check(&used).await?;
+        }
+        let mut notes = self.notes.lock();
+        notes.read_bytes += entry.view().map_or(0, |definition| definition.query.len());
+        if notes.read_bytes > MAX_READ_BYTES {
+            return Err(too_long("views and functions"));
+        }
+        notes.uses.0.push(used);
+        Ok(notes.uses.len() - 1)
     }
 
     /// `holder` is the view or the scenario whose text it is.
@@ -165,36 +218,6 @@ impl<'w> Writer<'w> {
         writing.boxed()
     }
 
-    /// Those that a call could mean.
-    async fn definitions_for(&self, call: &FunctionCall, holder: Option<&Entry>) -> Result<Vec<String>> {
-        let functions = match holder {
-            Some(holder) => self.transaction.functions_as_stored(call, holder).await?,
-            None => self.transaction.functions_for(call).await?,
-        };
-        let mut definitions = vec![];
-        for function in functions {
-            let Body::Function(signature, stored) = &function.body else { unreachable!("it is a function") };
-            let name = language::function_name(&function.table.name);
-            if self.within.contains(&function.id) {
-                definitions.push(signature.cycle(name));
-                continue;
-            } else if self.depth == MAX_DEPTH {
-                return Err(Error::new(Code::LIMIT_EXCEEDED, format!("function {name} is inside too many others")));
-            }
-            self.transaction.note_read(&function.table.name);
-            self.used.lock().push(function.clone());
-            // PostgreSQL reads a string's literals at each call.
-            let text = match signature.is_quoted {
-                true => stored.query.clone(),
-                false => with_literals_as_stored(&stored.query, stored.dates, self.reader),
-            };
-            let within = &[self.within, &[function.id]].concat();
-            let inner = Writer { mentions: Mention::all_within(&text)?, depth: self.depth + 1, within, ..*self };
-            definitions.push(inner.write(&text, Some(&function)).await?.text.split_off("SELECT ".len()));
-        }
-        Ok(definitions)
-    }
-
     /// What to write for a mention, before any alias. Absent if it can stay.
     async fn item_for(&self, mention: &Mention, holder: Option<&Entry>) -> Result<Option<String>> {
         let is_it = |binding: &Binding| binding.name == mention.name;
@@ -203,19 +226,32 @@ impl<'w> Writer<'w> {
             if let Some(input) = inputs.find(|input| is_it(input) && !mention.is_in_question) {
                 let found = self.follow(input, holder).await?;
                 let found = found.ok_or_else(|| Mismatch::Gone.of_relation(&input.name, holder))?;
-                self.used.lock().extend(holder.signature().map(|_| found.entry.clone()));
                 return self.as_bound(mention, input, &found.entry, holder).await.map(Some);
             } else if let Some(place) = holder.asked().iter().position(is_it) {
                 return self.asked(mention, holder, place).await.map(Some);
+            } else if holder.kind() == Kind::Function {
+                return self.named_in_function(mention, holder).await.map(Some);
             }
         }
         let found = if mention.is_read() { self.transaction.find(&mention.name).await? } else { None };
-        let is_in_function = holder.is_some_and(|holder| holder.kind() == Kind::Function);
-        self.used.lock().extend(found.as_ref().filter(|_| is_in_function).map(|found| found.entry.clone()));
-        match found.filter(|found| found.entry.kind() == Kind::View) {
-            Some(view) => self.item_of_from(&view.entry).await.map(Some),
-            None if is_in_function => Ok(Some(quote_with_schema(&mention.name))),
-            None => Ok(None),
+        match found.map(|found| found.entry) {
+            Some(view) if view.kind() == Kind::View => self.item_of_from(mention, &view).await.map(Some),
+            Some(other) if holder.is_some() => self.note(&other, self.is_asked_at(mention)).await.map(|_| None),
+            _ => Ok(None),
+        }
+    }
+
+    /// Fails if an analyst has taken a name that the `holder` meant for something else. Anybody can make a capture or a scenario
+    /// under a name that is free for a moment, and must not decide by that what another's text gives.
+    async fn check_maker(&self, name: &str, taker: &Entry, holder: &Entry) -> Result<()> {
+        match self.reader.rights.filter(|_| matches!(taker.kind(), Kind::Capture | Kind::Scenario)) {
+            Some(rights) if !rights.trusts(&holder.owner, &taker.owner).await? => {
+                let (kind, owner) = (taker.kind(), &taker.owner);
+                let hint =
+                    format!("A {kind} of {owner} has that name now. Drop it, or make the {} again.", holder.kind());
+                Err(Mismatch::Gone.of_relation(name, holder).with_hint(hint))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -249,10 +285,17 @@ impl<'w> Writer<'w> {
             && found.as_ref().is_none_or(is_own_table)
             && !transaction.is_unchanged_table(binding).await?
         {
+            if let Some(table) = found.filter(|_| mention.is_read()) {
+                self.note(&table.entry, true).await?;
+            }
             return Ok(by_reference(mention, holder, place));
         }
         let found = found.ok_or_else(|| Mismatch::Gone.of_relation(&binding.name, holder))?;
         if found.entry.id != binding.id {
+            // Only a table's columns have ids.
+            if binding.columns.iter().any(|column| column.id != Id::UNKNOWN) {
+                self.check_maker(&binding.name, &found.entry, holder).await?;
+            }
             self.check_namesake(mention, binding, &found.entry, holder).await?;
         }
         self.as_bound(mention, binding, &found.entry, holder).await
@@ -293,7 +336,13 @@ impl<'w> Writer<'w> {
     }
 
     /// What to write for an entry that is to look as the binding has it.
-    async fn as_bound(&self, mention: &Mention, binding: &Binding, entry: &Entry, holder: &Entry) -> Result<String> {
+    async fn as_bound(
+        &self,
+        mention: &Mention,
+        binding: &Binding,
+        entry: &Arc<Entry>,
+        holder: &Entry,
+    ) -> Result<String> {
         let entry = match self.over.filter(|_| entry.kind() == Kind::Table) {
             Some(tables) => {
                 let own = tables.iter().find(|table| table.id == entry.id);
@@ -302,15 +351,18 @@ impl<'w> Writer<'w> {
             None => entry,
         };
         let name = &entry.table.name;
-        let item = match mention.name.split_once('.').filter(|_| entry.kind() == Kind::Capture && mention.name != *name)
-        {
+        let under = mention.name.split_once('.').filter(|_| entry.kind() == Kind::Capture && mention.name != *name);
+        if under.is_some() {
+            self.note(entry, true).await?;
+        }
+        let item = match under {
             // In `spring.takings` the capture's name is a bare one, which a question would look up by the search path.
             Some((scenario, _)) if mention.is_in_question => {
                 let statements = format!("SCENARIO {}", quote(scenario));
                 format!("what_if({}, {})", string_literal(&quote_with_schema(name)), string_literal(&statements))
             }
             Some(_) => quote_relation(&mention.name),
-            None if mention.is_read() => self.item_of_from(entry).await?,
+            None if mention.is_read() => self.item_of_from(mention, entry).await?,
             None => quote_with_schema(name),
         };
         let present = Vec::from_iter(entry.column_ids());
@@ -351,30 +403,31 @@ impl<'w> Writer<'w> {
     }
 
     /// What to write in `FROM` for an entry as it is.
-    async fn item_of_from(&self, entry: &Entry) -> Result<String> {
-        let name = &entry.table.name;
+    async fn item_of_from(&self, mention: &Mention, entry: &Arc<Entry>) -> Result<String> {
+        let (name, is_asked) = (&entry.table.name, self.is_asked_at(mention));
+        let within = Some(self.note(entry, is_asked).await?);
         // With its schema, so that no WITH around the text can take the name for its own.
-        let Some(view) = entry.view() else { return Ok(quote_with_schema(name)) };
+        let Some(view) = entry.view().filter(|_| entry.kind() == Kind::View) else {
+            return Ok(quote_with_schema(name));
+        };
         if self.depth == MAX_DEPTH {
             return Err(Error::new(Code::new(b"42P17"), format!("view \"{name}\" reads itself, or too many views")));
         }
         self.transaction.note_read(name);
         view.refusal.clone().map_or(Ok(()), Err)?;
-        let query = with_literals_as_stored(&view.query, view.dates, self.reader);
-        let inner = Writer { mentions: Mention::all_within(&query)?, depth: self.depth + 1, ..*self };
+        let query = with_literals_as_stored(&view.query, view.dates, self.reader.dates);
+        let inner = Writer { mentions: Mention::all_within(&query)?, depth: self.depth + 1, within, is_asked, ..*self };
         Ok(format!("({})", inner.write(&query, Some(entry)).await?.text))
     }
 }
 
 fn count(added_bytes: &mut usize, item: &str, of: &str) -> Result<()> {
     *added_bytes += item.len();
-    if *added_bytes > MAX_WRITTEN_OUT_BYTES {
-        return Err(Error::new(
-            Code::LIMIT_EXCEEDED,
-            format!("the {of} come to more than 1 MiB when they are written out"),
-        ));
-    }
-    Ok(())
+    if *added_bytes > MAX_WRITTEN_OUT_BYTES { Err(too_long(of)) } else { Ok(()) }
+}
+
+fn too_long(what: &str) -> Error {
+    Error::new(Code::LIMIT_EXCEEDED, format!("the {what} come to more than 1 MiB when they are written out"))
 }
 
 /// A [`Reference`], with the columns spelled out that the mention takes by their places.

@@ -6,13 +6,13 @@ use dataflow::statistics;
 use exact::{Code, Dates, Error, Result};
 use language::{AlterCapture, CreateCapture, Definition, Mention, Name, Parameter, identifiers};
 use provenance::Size;
-use statement::{Call, Scope};
-use tables::{Entry, Found, Kind, Origin};
+use statement::{Call, Extent, Judge, Scope, User};
+use tables::{Entry, Found, Kind, Origin, Reader, WrittenOut};
 
 use super::artefacts::subject;
 use super::own_tables::{OwnTables, dropped};
 use super::{Made, Previous, bind, leave_out, make, now, prepare, try_query};
-use crate::commit::Intent;
+use crate::commit::{Intent, answering_for, as_its_owners};
 use crate::meaning::has_its_views;
 use crate::stored::Capture;
 
@@ -36,7 +36,7 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
             continue;
         }
         let (create, tables) = match occasion {
-            Occasion::Asked => by_names(call, origin).await,
+            Occasion::Asked => by_names(call, &old.entry, origin).await,
             Occasion::Purge if origin.upkeep.is_clone() => {
                 Err(Error::new(Code::new(b"55000"), "it is a clone, which only REFRESH CAPTURE may change"))
             }
@@ -64,8 +64,16 @@ pub async fn refresh(call: &Call, scope: &Scope, names: &[Name], occasion: Occas
 }
 
 /// The capture's definition over the views and tables that have its names today, and those tables.
-async fn by_names(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> {
-    let create = CreateCapture::parse(&call.transaction.write_out_views(&origin.definition, origin.dates).await?.text)?;
+async fn by_names(call: &Call, capture: &Entry, origin: &Origin) -> Result<(CreateCapture, Scope)> {
+    let mut askers = answering_for(call, capture).await?;
+    askers.insert(0, User::clone(&call.user));
+    let judge = Judge { askers: &askers, ..call.judge() };
+    let reader = Reader { dates: origin.dates, rights: Some(&judge) };
+    let WrittenOut { text: written, uses } = call.transaction.write_out(&origin.definition, reader).await?;
+    // Scenarios can change all that a capture reads, so no view lends. The tables are judged with the commit's other terms.
+    let allowed = judge.judge(&uses, Extent::Definitions, &|_| true).await;
+    call.rest_on(&allowed.map_err(|error| as_its_owners(error, &capture.owner.name))?).await?;
+    let create = CreateCapture::parse(&written.text)?;
     let mut tables = Scope::default();
     tables.add(&call.transaction, create.relations()).await?;
     check_classes_still_matter(origin, &create)?;
@@ -107,9 +115,9 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
     // In the same words they make up for nothing, though a `*` may have taken a new column.
     let has_its_words = async || {
         call.transaction
-            .write_out_views(&origin.definition, origin.dates)
+            .write_out(&origin.definition, Reader::nobody(origin.dates))
             .await
-            .is_ok_and(|it| it.text == origin.over_tables)
+            .is_ok_and(|it| it.text.text == origin.over_tables)
     };
     for pinned in &origin.tables {
         if tables.stored[&pinned.name].entry.version().is_some_and(|now| now.restructured_in > pinned.number)
@@ -127,8 +135,8 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
     Ok(())
 }
 
-/// `ALTER CAPTURE … ALLOW`
-pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<()> {
+/// `ALTER CAPTURE … ALLOW`. `written` has the lines as the user gave them; in `alter`, their calls have definitions.
+pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture, written: &[String]) -> Result<()> {
     let (old, origin) = own_capture(call, scope, &alter.name)?;
     let reads = |table: &Entry| origin.tables.iter().any(|own| own.id == table.id || own.name == table.table.name);
     check_names_are_as_captured(call, origin, alter).await?;
@@ -145,7 +153,7 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
     let sent = &alter.lines[..];
     let alter = &AlterCapture { lines: [sent, &needed].concat(), ..alter.clone() };
     let mut create = CreateCapture::parse(&origin.over_tables)?.allowing(&alter.lines)?;
-    let mut written = CreateCapture::parse(&origin.definition)?.allowing(&alter.lines)?;
+    let mut written = CreateCapture::parse(&origin.definition)?.allowing(&[written, &needed].concat())?;
     let mut tables = pinned_tables(call, old, origin, &create).await?;
     // Only the new lines are the session's.
     for line in sent.chunks(1).filter(|_| call.dates.is_day_first()) {

@@ -13,7 +13,7 @@ use language::{
     Statement, definitions_in, quote_with_schema, without_definitions,
 };
 use statement::Call;
-use tables::{CapturedTables, Found};
+use tables::{CapturedTables, Found, Reader};
 use whynot::{Outline, Relaxations, Set};
 
 use crate::ask::Asked;
@@ -51,9 +51,10 @@ async fn with_plain_calls(call: &Call, capture: &Found, sql: String) -> String {
     }
     let plain = without_definitions(sql.clone());
     // Whatever keeps today's from being told, the captured ones are right.
-    let Ok(today) = call.transaction.write_out_views(&plain, origin.dates).await else { return sql };
-    let (given, captured) = (definitions_in(&today.text), definitions_in(&origin.over_tables));
-    if given.len() == count && given.iter().all(|definition| captured.contains(definition)) { plain } else { sql }
+    let Ok(today) = call.transaction.write_out(&plain, Reader::nobody(origin.dates)).await else { return sql };
+    let (given, captured) = (definitions_in(&today.text.text), definitions_in(&origin.over_tables));
+    let is_captured = |given: &String| captured.iter().any(|captured| language::stands_for(given, captured));
+    if given.len() == count && given.iter().all(is_captured) { plain } else { sql }
 }
 
 /// What has to come before the capture's query, if that would mean something else in the asker's time zone.

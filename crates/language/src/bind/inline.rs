@@ -13,7 +13,7 @@ use super::scope::{Clause, Columns, Scope};
 use super::typing::Operand;
 use crate::build::decorrelate::{Decorrelator, SubqueryKind};
 use crate::build::expr::{is_null, not};
-use crate::function::{CYCLE, DEFINITION};
+use crate::function::{CARRIERS, DEFINITION, WITHHELD};
 use crate::{Name, Returns, Signature, parse};
 
 const BODY: Clause = Clause::Row("this body of a function");
@@ -41,8 +41,10 @@ impl Volatility {
 struct Definition<'q> {
     name: String,
     signature: Signature,
-    /// Absent inside itself.
+    /// Absent inside itself, and if it is withheld.
     body: Option<&'q ast::Expr>,
+    /// Why it is withheld.
+    refusal: Option<Error>,
     defaults: Vec<&'q ast::Expr>,
 }
 
@@ -53,7 +55,7 @@ pub(crate) fn definition_in(argument: &FunctionArg) -> Option<&ast::Function> {
 }
 
 pub(super) fn is_definition(call: &ast::Function) -> bool {
-    matches!(&call.name.0[..], [name] if name.as_ident().is_some_and(|it| [DEFINITION, CYCLE].contains(&&*it.value)))
+    matches!(&call.name.0[..], [name] if name.as_ident().is_some_and(|it| CARRIERS.contains(&&*it.value)))
 }
 
 pub(super) fn has_definitions(arguments: &[FunctionArg]) -> bool {
@@ -66,11 +68,15 @@ impl<'q> Definition<'q> {
         let mut parts = plain_arguments(DEFINITION, call)?.into_iter();
         let Some(ast::Expr::Value(heading)) = parts.next() else { return Err(malformed()) };
         let (name, signature) = parse::heading(&heading.value.clone().into_string().ok_or_else(malformed)?)?;
+        if Name::of_relation(&call.name).text == WITHHELD {
+            let refusal = Some(refusal_in(parts).ok_or_else(malformed)?);
+            return Ok(Definition { name, signature, body: None, refusal, defaults: vec![] });
+        }
         let (body, defaults) = (parts.next(), Vec::from_iter(parts));
         if body.is_some() && defaults.len() != signature.defaults() {
             return Err(malformed());
         }
-        Ok(Definition { name, signature, body, defaults })
+        Ok(Definition { name, signature, body, refusal: None, defaults })
     }
 
     /// The parameter that each argument is for, if it can take them.
@@ -113,6 +119,7 @@ impl<'q> Definition<'q> {
     }
 
     fn body(&self) -> Result<&'q ast::Expr> {
+        self.refusal.clone().map_or(Ok(()), Err)?;
         self.body.ok_or_else(|| {
             Error::unsupported(format_args!("a function that calls itself, as {} does,", self.name))
                 .with_hint("Write its body with WITH RECURSIVE.")
@@ -123,6 +130,15 @@ impl<'q> Definition<'q> {
         let message = format!("return type mismatch in function declared to return {}", self.signature.returns);
         Error::new(Code::new(b"42P13"), message)
     }
+}
+
+/// The error that a [withheld](Signature::withheld) definition has after its heading.
+fn refusal_in<'q>(parts: impl Iterator<Item = &'q ast::Expr>) -> Option<Error> {
+    let text = |part: &ast::Expr| if let ast::Expr::Value(it) = part { it.value.clone().into_string() } else { None };
+    let [code, message, hint] = parts.map(text).collect::<Option<Vec<_>>>()?.try_into().ok()?;
+    let code: &[u8; 5] = code.as_bytes().try_into().ok()?;
+    let error = Error::new(Code::new(code.iter().all(u8::is_ascii_alphanumeric).then_some(code)?), message);
+    Some(Error { hint: Some(hint).filter(|hint| !hint.is_empty()), ..error }).filter(Signature::can_withhold_for)
 }
 
 fn is_of(own: Type, ty: Type) -> bool {

@@ -30,7 +30,6 @@ impl Reader<'_> {
             self.when(&table, &mut merge)?;
         }
         self.refuse_word("returning")?;
-        self.mentions.iter_mut().flatten().for_each(|mention| mention.is_in_scenario = true);
         let text = self.text_since(position).to_owned();
         Ok(Command::Change(Arc::new(Step::new(text, position, table, alias, Verb::Merge(Box::new(merge))))))
     }

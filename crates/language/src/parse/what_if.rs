@@ -22,13 +22,16 @@ impl Reader<'_> {
 
     /// One of a scenario's.
     pub(super) fn step(&mut self) -> Result<Step> {
-        self.step_with(|reader, _| {
+        let first_mention = self.mentions.as_ref().map_or(0, Vec::len);
+        let step = self.step_with(|reader, _| {
             if reader.at_word("on") {
                 let hint = "Write an UPDATE, and an INSERT … SELECT of the rows for which NOT EXISTS holds.";
                 return Err(Error::unsupported("ON CONFLICT in a scenario").with_hint(hint).at(reader.position()));
             }
             reader.refuse_word("returning").map(|()| Tail::default())
-        })
+        })?;
+        self.mentions.iter_mut().flatten().skip(first_mention).for_each(|mention| mention.is_in_scenario = true);
+        Ok(step)
     }
 
     /// One that ends in what `tail` reads.
@@ -63,11 +66,8 @@ impl Reader<'_> {
         };
         let tail = tail(self, &verb)?;
         let step = Step { tail, ..Step::new(self.text_since(position).to_owned(), position, target, alias, verb) };
-        for (place, mention) in self.mentions.iter_mut().flatten().skip(first_mention).enumerate() {
-            mention.is_in_scenario = true;
-            if place == 0 && step.is_insert() {
-                mention.columns_taken = step.columns_taken();
-            }
+        if let Some(target) = self.mentions.iter_mut().flatten().nth(first_mention).filter(|_| step.is_insert()) {
+            target.columns_taken = step.columns_taken();
         }
         Ok(step)
     }

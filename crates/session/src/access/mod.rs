@@ -8,7 +8,7 @@
 //!
 //! | Way to a row | Closed by |
 //! |---|---|
-//! | naming the table, in any subquery, string, view or named scenario | `needs`, once the names are resolved |
+//! | naming the table, in any subquery, string, view, function or named scenario | `needs`, once the names are resolved |
 //! | a scenario's statement on a table that a view lends, or that is written to | `Call::check_reads`, where the statement is run |
 //! | a rerun, `sources()`, or whatever shows the capture's terms | `Call::pinned` and `Call::check_shows_rows` |
 //! | a scenario that singles it out | `capture::exposure` |
@@ -22,5 +22,5 @@ mod needs;
 mod writes;
 
 pub(crate) use annotate::{annotate, role_to_act_as};
-pub(crate) use needs::clear;
+pub(crate) use needs::{check_definitions, clear};
 pub(crate) use writes::{Writes, attempts_max, check_read_only, only_appends_to, target_of_rows};

@@ -1,24 +1,24 @@
 //! The rights that a statement needs.
 //!
-//! The rule is closed: whatever a statement has looked up needs `SELECT`, unless it is only written to, or a view lends it.
-//! Those two passes are for the write and for the view's own text. A scenario gets neither, since each of its statements is
+//! Each of its [uses](tables::Uses) of a view, a function or a named scenario is judged by itself, and so is each relation that those read.
+//! The rest is closed: whatever the statement has looked up needs `SELECT`, unless every mention of it in the text that is bound is
+//! one that a view lends, or a write that reads nothing. A scenario gets neither pass, since each of its statements is
 //! checked where it is run (`Call::check_reads`). And no command can be added without saying what else it needs.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use exact::{Code, Error, Result};
-use language::{Answer, BoundChange, Command, CopyFrom, CopyTo, Insert, Name, Privilege, Statement, Step};
-use statement::Call;
+use language::{BoundChange, Command, CopyFrom, CopyTo, Insert, Mention, Name, Privilege, Role, Statement, Step};
+use statement::{Call, Extent};
 use tables::{Entry, Kind, Need, schema_entry};
 
 use super::Writes;
 use super::guard::Guard;
-use crate::names::Names;
+use crate::names::{Names, Resolver};
 
-/// Fails unless the user may run the command, whose names these are. Only a user whose rights cannot change needs no guard.
-pub(crate) async fn clear(call: &Call, command: &Command, names: &Names) -> Result<Option<Guard>> {
-    let is_administrator = call.user.is_administrator();
+/// Fails unless the user may run the statement, whose names these are. Only a user whose rights cannot change needs no guard.
+pub(crate) async fn clear(call: &Call, statement: &Statement, names: &Names) -> Result<Option<Guard>> {
+    let (command, is_administrator) = (&statement.command, call.user.is_administrator());
     if is_administrator || Writes::of(command) != Writes::Nothing {
         call.rest_on_user();
     }
@@ -27,21 +27,40 @@ pub(crate) async fn clear(call: &Call, command: &Command, names: &Names) -> Resu
         return Ok(call.clearance.all().iter().any(can_change).then(|| Guard::new(call, &names.scope, false)));
     }
     let checking = async {
-        let mut check = Check { call, names, exempt: BTreeSet::new(), has_unseen_rows: false };
+        let mut check = Check { call, names, passes: BTreeMap::new(), has_unseen_rows: false };
         check.command(command).await?;
-        check.texts(command).await?;
-        check.the_rest().await?;
+        check.uses(command).await?;
+        check.the_rest(statement).await?;
         call.check_rights_are_current().await?;
         Ok(Some(Guard::new(call, &names.scope, check.has_unseen_rows)))
     };
     Box::pin(checking).await
 }
 
+/// Fails unless the user may have the statement bound, though it is not run. The binder computes constants, and quotes them in errors.
+pub(crate) async fn check_definitions(resolver: Resolver<'_>, command: &Command, names: &Names) -> Result<()> {
+    if !resolver.is_for_client || resolver.user.is_administrator() || names.uses.is_empty() {
+        return Ok(());
+    }
+    let (judge, is_varied) = (resolver.judge(), |entry: &Entry| is_varied(command, names, entry));
+    Box::pin(judge.judge(&names.uses, Extent::Definitions, &is_varied)).await.map(drop)
+}
+
+/// Whether the statement can suppose the entry changed. It could move any row of that into a view's sight.
+fn is_varied(command: &Command, Names { scope, what_if, .. }: &Names, entry: &Entry) -> bool {
+    let mut changed = what_if.steps().iter().filter_map(|step| step.table());
+    match entry.kind() {
+        _ if matches!(command, Command::CreateCapture(_)) => true,
+        Kind::Capture => !what_if.is_empty() || matches!(command, Command::Explore { .. }),
+        _ => changed.any(|table| scope.name_now(&table.text) == entry.table.name),
+    }
+}
+
 struct Check<'a> {
     call: &'a Call,
     names: &'a Names,
-    /// The names that need no `SELECT` of the user's.
-    exempt: BTreeSet<String>,
+    /// For each name, how many of its mentions need no `SELECT` of the user's.
+    passes: BTreeMap<String, usize>,
     /// Whether the statement works on rows of such a name that the user may not read.
     has_unseen_rows: bool,
 }
@@ -141,7 +160,7 @@ impl Check<'_> {
         let allowed = self.call.require_named(Some(privilege), &found.entry).await;
         allowed.map_err(|error| if error.code == Code::NOT_PERMITTED { error.with_hint(hint()) } else { error })?;
         if is_blind {
-            self.exempt.insert(table.text.clone());
+            *self.passes.entry(table.text.clone()).or_default() += 1;
             return Ok(());
         }
         self.call.require_named(Some(Privilege::Select), &found.entry).await
@@ -159,8 +178,7 @@ impl Check<'_> {
         let shows_rows = step.is_merge()
             || step.returns_rows()
             || step.conflict_target().is_some_and(|target| !matches!(target, language::ConflictTarget::AnyKey));
-        let is_blind =
-            !may_read && !shows_rows && !self.names.reads_its_target && (step.is_insert() || reads_no_column());
+        let is_blind = !may_read && !shows_rows && (step.is_insert() || reads_no_column());
         self.has_unseen_rows |= !may_read && !step.is_insert();
         for privilege in step.privileges() {
             self.write(privilege, &step.target, &step.text, is_blind).await?;
@@ -168,93 +186,29 @@ impl Check<'_> {
         Ok(())
     }
 
-    /// The views and named scenarios that have been written out.
-    async fn texts(&mut self, command: &Command) -> Result<()> {
-        for text in &self.names.written_out {
-            let privilege = match text.kind() {
-                Kind::Scenario => Privilege::Usage,
-                Kind::Function => Privilege::Execute,
-                _ => Privilege::Select,
-            };
-            self.call.require_named(Some(privilege), text).await?;
-        }
-        let Some(own) = &self.names.before_views else { return Ok(()) };
-        let mut views = vec![];
-        for name in &own.to_write_out {
-            let Some(view) = self.call.transaction.find(name).await? else { continue };
-            self.call.require_named(Some(Privilege::Select), &view.entry).await?;
-            views.push(view.entry);
-        }
-        let mut varied = self.varied(command);
-        let lent = Box::pin(self.lent_by(views, &mut varied)).await?;
-        let unlent = own.stored.keys().cloned().chain(varied).collect();
-        self.exempt.extend(&lent - &unlent);
-        Ok(())
-    }
-
-    /// What these views read with their owners' rights, at any depth.
-    ///
-    /// A view that reads anything `varied` is varied too, and lends nothing: any input may decide which rows of another it
-    /// shows. So is one that asks a question, since that takes its scenario or its names from the asker.
-    async fn lent_by(&mut self, mut views: Vec<Arc<Entry>>, varied: &mut BTreeSet<String>) -> Result<BTreeSet<String>> {
-        let call = self.call;
-        let (mut reads, mut seen) = (vec![], BTreeSet::new());
-        while let Some(reader) = views.pop() {
-            let Some(view) = reader.view().filter(|_| seen.insert(reader.id)) else { continue };
-            varied.extend(view.asked.iter().map(|binding| binding.name.clone()));
-            if !view.asked.is_empty() || Statement::parse(&view.query)?.relations().iter().any(|it| Answer::is_call(it))
-            {
-                varied.insert(reader.table.name.clone());
-            }
-            for binding in &view.inputs {
-                let Some(input) = call.transaction.find_by_id(binding.id, &binding.name).await? else { continue };
-                if input.entry.kind() != Kind::Function {
-                    reads.push((reader.clone(), input.entry.clone()));
-                    views.push(input.entry);
-                }
-            }
-        }
-        while reads
-            .iter()
-            .any(|(reader, input)| varied.contains(&input.table.name) && varied.insert(reader.table.name.clone()))
-        {
-        }
-
-        let mut lent = BTreeSet::new();
-        for (reader, input) in reads {
-            let Err(denied) = call.require_named(Some(Privilege::Select), &input).await else {
-                continue;
-            };
-            if varied.contains(&reader.table.name) {
-                let view = &reader.table.name;
-                return Err(denied.with_hint(format!(
-                    "View {view} lends no rights here, since it asks a question or the scenario can change what it reads."
-                )));
-            }
-            // A temporary view stays its session's, even once that has lost the role which it was made under.
-            let owner = call.authority.now(&reader.owner).await?;
-            let owner = owner.filter(|_| !language::is_temporary(&reader.table.name)).ok_or(denied)?;
-            call.require(&owner, Some(Privilege::Select), &input).await?;
+    async fn uses(&mut self, command: &Command) -> Result<()> {
+        let (call, names) = (self.call, self.names);
+        // A scenario's tables are read by whoever uses it.
+        let extent = if matches!(command, Command::CreateScenario(_)) { Extent::Definitions } else { Extent::All };
+        let allowed = call.judge().judge(&names.uses, extent, &|entry| is_varied(command, names, entry)).await?;
+        for lent in allowed.iter().filter(|it| it.lender.is_some()) {
+            *self.passes.entry(lent.used.entry.table.name.clone()).or_default() += 1;
             self.has_unseen_rows = true;
-            lent.insert(input.table.name.clone());
         }
-        Ok(lent)
+        call.rest_on(&allowed).await
     }
 
-    /// What the statement can suppose changed. It could move any row of that into a view's sight.
-    fn varied(&self, command: &Command) -> BTreeSet<String> {
-        let Names { scope, what_if, .. } = self.names;
-        let is_varied = |name: &&String| match scope.is_capture(name) {
-            _ if matches!(command, Command::CreateCapture(_)) => true,
-            true => !what_if.is_empty() || matches!(command, Command::Explore { .. }),
-            false => what_if.steps().iter().filter_map(|step| step.table()).any(|it| scope.name_now(&it.text) == *name),
-        };
-        scope.stored.keys().filter(is_varied).cloned().collect()
-    }
-
-    async fn the_rest(&mut self) -> Result<()> {
+    async fn the_rest(&mut self, statement: &Statement) -> Result<()> {
+        // These read nothing, and the text of an `INSERT` may be long.
+        let only_writes =
+            matches!(statement.command, Command::Insert(_) | Command::CopyFrom(_) | Command::Truncate { .. });
+        if !only_writes && !self.passes.is_empty() {
+            let mut mentions = Mention::all_in(&statement.text)?;
+            mentions.retain(|mention| matches!(mention.role, Role::Read { .. } | Role::Named));
+            self.passes.retain(|name, count| mentions.iter().filter(|mention| mention.name == *name).count() == *count);
+        }
         for (name, found) in &self.names.scope.stored {
-            if !self.exempt.contains(name) {
+            if !self.passes.contains_key(name) {
                 self.call.require_named(Some(Privilege::Select), &found.entry).await?;
             }
         }

@@ -1,5 +1,7 @@
 //! What each command writes, which decides when it may be sent.
 
+use std::collections::BTreeSet;
+
 use exact::{Code, Error, Result};
 use language::{Command, CopyFrom, DropNames, Insert, Kind, Name, is_temporary};
 
@@ -76,8 +78,9 @@ pub(crate) fn attempts_max(command: &Command, conflict: &exact::Error) -> u32 {
     }
 }
 
-/// Whether the command adds rows to this table without reading it.
-pub(crate) fn only_appends_to(command: &Command, table: &str) -> bool {
+/// Whether the command adds rows to this table without reading it. Its views and functions must be written out, and its scenarios
+/// must bring just these names.
+pub(crate) fn only_appends_to(command: &Command, of_scenarios: &BTreeSet<String>, table: &str) -> bool {
     match command {
         Command::Insert(_) | Command::CopyFrom(_) => true,
         Command::Change(step) => {
@@ -85,6 +88,7 @@ pub(crate) fn only_appends_to(command: &Command, table: &str) -> bool {
                 && step.conflict_target().is_none()
                 && step.target.text == table
                 && !step.relations().contains(table)
+                && !of_scenarios.contains(table)
         }
         _ => false,
     }

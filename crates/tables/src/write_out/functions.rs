@@ -1,0 +1,80 @@
+//! The definitions that calls are given.
+
+use std::sync::Arc;
+
+use exact::{Code, Error, Result};
+use language::{FunctionCall, Mention, Signature, quote_with_schema, with_literals_as_stored};
+
+use super::{MAX_DEPTH, Writer};
+use crate::entry::{Body, Entry, Found};
+
+impl Writer<'_> {
+    /// Those that a call could mean.
+    pub(super) async fn definitions_for(&self, call: &FunctionCall, holder: Option<&Entry>) -> Result<Vec<String>> {
+        let functions = match holder {
+            Some(holder) => self.transaction.functions_as_stored(call, holder).await?,
+            None => self.transaction.functions_for(call).await?,
+        };
+        let (mut definitions, is_overloaded) = (vec![], functions.len() > 1);
+        let candidate = Writer {
+            mentions: vec![],
+            is_asked: self.is_asked_at(&call.name),
+            is_in_overload: self.is_in_overload || is_overloaded,
+            ..*self
+        };
+        for function in functions {
+            let first = self.notes.lock().uses.len();
+            definitions.push(match candidate.definition_of(&function).await {
+                // Only the binder can tell which one is called, and the others must not make the call fail.
+                Err(error) if is_overloaded && Signature::can_withhold_for(&error) => {
+                    self.notes.lock().uses.0.truncate(first);
+                    let signature = function.signature().expect("it is a function");
+                    signature.withheld(language::function_name(&function.table.name), &error)
+                }
+                definition => definition?,
+            });
+        }
+        Ok(definitions)
+    }
+
+    async fn definition_of(&self, function: &Arc<Entry>) -> Result<String> {
+        let Body::Function(signature, stored) = &function.body else { unreachable!("it is a function") };
+        let name = language::function_name(&function.table.name);
+        if self.functions.contains(&function.id) {
+            return Ok(signature.cycle(name));
+        } else if self.depth == MAX_DEPTH {
+            return Err(Error::new(Code::LIMIT_EXCEEDED, format!("function {name} is inside too many others")));
+        }
+        self.transaction.note_read(&function.table.name);
+        let within = Some(self.note(function, self.is_asked).await?);
+        // PostgreSQL reads a string's literals at each call.
+        let text = match signature.is_quoted {
+            true => stored.query.clone(),
+            false => with_literals_as_stored(&stored.query, stored.dates, self.reader.dates),
+        };
+        let functions = &[self.functions, &[function.id]].concat();
+        let inner = Writer { mentions: Mention::all_within(&text)?, depth: self.depth + 1, functions, within, ..*self };
+        Ok(inner.write(&text, Some(function)).await?.text.split_off("SELECT ".len()))
+    }
+
+    /// What to write for a name that a function's body looks up at each call.
+    pub(super) async fn named_in_function(&self, mention: &Mention, function: &Entry) -> Result<String> {
+        let Some(Found { entry, .. }) = self.transaction.relation_or_capture(&mention.name).await? else {
+            return Ok(quote_with_schema(&mention.name));
+        };
+        let is_under_scenario = entry.table.name != mention.name;
+        let mut captures = function.view().into_iter().flat_map(|stored| &stored.asked);
+        if !captures.any(|binding| binding.name == mention.name && binding.id == entry.id) {
+            self.check_maker(&mention.name, &entry, function).await?;
+            if let Some((schema, _)) = mention.name.split_once('.').filter(|_| is_under_scenario)
+                && let Some(scenario) = self.transaction.find(schema).await?
+            {
+                self.check_maker(&mention.name, &scenario.entry, function).await?;
+            }
+        }
+        match is_under_scenario {
+            true => self.note(&entry, true).await.map(|_| quote_with_schema(&mention.name)),
+            false => self.item_of_from(mention, &entry).await,
+        }
+    }
+}
