@@ -13,7 +13,7 @@ REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requiremen
 CLIENT_REQUIREMENTS := $(foreach name,drivers dbt lakes superset,target/$(name)/requirements.txt)
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build dist demo quick test unit-tests outside-tests superset seaweedfs promises bugs speed lint build-tools test-tools
+.PHONY: build dist demo quick test unit-tests outside-tests superset seaweedfs promises bugs long speed lint build-tools test-tools
 
 build: build-tools
 	@scripts/install etcd
@@ -66,8 +66,13 @@ promises: build test-tools
 # The mended bugs that only a script can show, and then the open ones, which are expected to fail. See bugs/README.md.
 bugs: build test-tools
 	@scripts/install faults
-	$(AS_ROOT) bugs/all --jobs $(BUG_JOBS) bugs/mended
+	$(AS_ROOT) bugs/all --jobs $(BUG_JOBS) bugs/mended/*.py
 	$(AS_ROOT) bugs/all --jobs $$((2 * $(BUG_JOBS))) bugs/open
+
+# What would take `make test` past an hour on eight cores. Run it before a release, and after a change to `cluster`, on 32 cores.
+long: build test-tools
+	@scripts/install faults
+	$(AS_ROOT) bugs/all --jobs $(BUG_JOBS) bugs/mended/clusters
 
 # Times scenarios against DuckDB, and remakes the tables and the plot of docs/speed.md.
 speed: build $(SPEED_PYTHON)/requirements.txt

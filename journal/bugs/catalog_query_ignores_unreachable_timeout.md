@@ -15,6 +15,6 @@ users with the node's timeout, not the session's.
 **Fix.** The server asks for users with the session's timeout, also when it renews a user's rights before a statement. The 20 s begin once the
 catalog has answered, end with the query, and are counted in steps of at most a second, so that a pause of the node does not use them up (`Account::within`).
 
-**Test.** `bugs/mended/catalog_query_ignores_unreachable_timeout.py`, and `a_bound_ends_a_part_whether_it_computes_or_waits` in `scheduler/tests/it.rs`.
+**Test.** `bugs/mended/clusters/catalog_query_ignores_unreachable_timeout.py`, and `a_bound_ends_a_part_whether_it_computes_or_waits` in `scheduler/tests/it.rs`.
 
 **Cost.** A query that first waits for its turn and then computes without a break can take up to 40 s in all.

@@ -20,6 +20,6 @@ These were considered, and fail:
 
 An empty folder with the cluster's seeds still joins, since that is how a node is added.
 
-**Test.** `asking::a_folder_joins_at_a_new_address_only_if_it_is_said_to_have_moved`, and `bugs/mended/copies_with_the_originals_seeds_take_its_rows.py`.
+**Test.** `asking::a_folder_joins_at_a_new_address_only_if_it_is_said_to_have_moved`, and `bugs/mended/clusters/copies_with_the_originals_seeds_take_its_rows.py`.
 
 **Cost.** A move takes a flag, and a lease's wait.

@@ -10,6 +10,6 @@ Found by: a tester (a model) of the operator's tools
 
 **Fix.** Only an entry that has gone is left out. Any other error fails the statement.
 
-**Test.** `bugs/mended/one_failed_file_call_loses_nothing.py`, whose archive has an older backup too.
+**Test.** `bugs/mended/clusters/one_failed_file_call_loses_nothing.py`, whose archive has an older backup too.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ After an `UPDATE` there, the original's nodes give the updated rows, and then re
 **Fix.** A request [names its sender's incarnation](../asking-the-operator.md), which must have a heartbeat in the receiver's own catalog
 (`cluster/src/transport/senders.rs`). Any other process gets no answer.
 
-**Test.** `simulation::senders`, and `bugs/mended/etcd_drill_at_a_dead_nodes_address.py`.
+**Test.** `simulation::senders`, and `bugs/mended/clusters/etcd_drill_at_a_dead_nodes_address.py`.
 
 **Cost.** The first request from a process waits for one read of the catalog, and 200 ms at most.

@@ -1,6 +1,6 @@
 # A fault of memory can reach an answer
 
-State: mended
+State: inherent
 Class: wrong
 Found by: a review of how damage is found
 
@@ -8,7 +8,7 @@ Found by: a review of how damage is found
 
 **Cause.** Terms are checked when they are read into memory, and not again.
 
-**Fix.** None. **This is closed as a requirement, and not by a change to the program.** To check terms at each use would not cover what is computed from them, nor the check itself.
+**Fix.** None. To check terms at each use would not cover what is computed from them, nor the check itself.
 [The manual](../../docs/operating.md#installing) now requires ECC memory. Without it, all that this page says still holds.
 
 **Test.** None. It would have to flip a bit of a term inside a running node.

@@ -11,6 +11,6 @@ Found by: the readers of version 0.2
 **Fix.** No voter resumes in its node's first six seconds. One that was cut off for longer stops when it hears of a mark that its history
 lacks (`voters/history.rs`), or of a later membership with a leader and without it.
 
-**Test.** `bugs/mended/first_node_resumes_alone_from_an_old_disk.py`, and the tests of `voters/witness.rs`.
+**Test.** `bugs/mended/clusters/first_node_resumes_alone_from_an_old_disk.py`, and the tests of `voters/witness.rs`.
 
 **Cost.** After all nodes have stopped, the cluster serves about 5 s later.

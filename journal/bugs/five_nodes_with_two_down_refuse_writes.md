@@ -1,6 +1,6 @@
 # Five nodes with two down refuse writes
 
-State: open
+State: inherent
 Class: faults
 Found by: the promise check
 

@@ -13,7 +13,7 @@ When a further voter resumed, the old catalog answered for a second. The nodes t
 took a lease from it, refused it 60 ms later, and went on answering from that lease for another 2.5 s.
 
 **Fix.** A refusal ends the lease, and a removed voter stops as soon as any node tells it of the later members
-(`bugs/mended/removed_voter_goes_on_voting.py`). That left a race between this word and the old quorum's election. So each voter now
+(`bugs/mended/clusters/removed_voter_goes_on_voting.py`). That left a race between this word and the old quorum's election. So each voter now
 remembers the voters that its log has, its *electorate*. A log that lacks the latest mark neither resumes nor returns beside a leader if such logs
 and former voters would then be a quorum of one (`voters/resume.rs`). Former voters count whether they run or not, so nothing rests on timing.
 

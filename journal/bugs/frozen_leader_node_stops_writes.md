@@ -11,6 +11,6 @@ Found by: the readers of version 0.2
 **Fix.** Any voter takes the lead from one whose node is marked down and does not answer. A restarted voter also needs no leader's node to
 return.
 
-**Test.** `bugs/mended/frozen_leader_node_stops_writes.py`.
+**Test.** `bugs/mended/clusters/frozen_leader_node_stops_writes.py`.
 
 **Cost.** None.

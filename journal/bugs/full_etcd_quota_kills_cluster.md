@@ -13,6 +13,6 @@ for good.
 also on a folder that 0.2 left so. A change that changes nothing is not committed. With `--etcd` the log names the
 alarm.
 
-**Test.** `bugs/mended/full_etcd_quota_kills_cluster.py`.
+**Test.** `bugs/mended/clusters/full_etcd_quota_kills_cluster.py`.
 
 **Cost.** One more entry a second in the voters' log.

@@ -1,6 +1,6 @@
 # `whatif.health` counts a rotten copy until something reads it
 
-State: mended
+State: inherent
 Class: wrong
 Found by: the promise check, with its first episode of rot
 

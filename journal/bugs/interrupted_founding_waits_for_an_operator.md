@@ -11,4 +11,4 @@ Found by: a tester who had not written the code
 
 **Fix.** A voter needs no proof once all founders have called on it, and none has heard of a map.
 
-**Test.** `resume::a_founding_that_was_interrupted_goes_on`, `bugs/mended/interrupted_founding_waits_for_an_operator.py`.
+**Test.** `resume::a_founding_that_was_interrupted_goes_on`, `bugs/mended/clusters/interrupted_founding_waits_for_an_operator.py`.

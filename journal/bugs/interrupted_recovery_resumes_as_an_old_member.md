@@ -13,6 +13,6 @@ crash in between, the log was an ordinary member's, with entries committed that 
 **Fix.** Before the log is touched, the folder notes that only a recovery may start it. The epoch is saved, and told to others, only once the
 new leader has it in its history. A recovery does not begin on a disk that is too full to start etcd, nor after another that has come between.
 
-**Test.** `a_log_that_a_recovery_has_begun_to_rewrite_does_not_resume`, and `bugs/mended/interrupted_recovery_resumes_as_an_old_member.py`.
+**Test.** `a_log_that_a_recovery_has_begun_to_rewrite_does_not_resume`, and `bugs/mended/clusters/interrupted_recovery_resumes_as_an_old_member.py`.
 
 **Cost.** After such a crash the command must be run again, unless the other voters are a quorum.

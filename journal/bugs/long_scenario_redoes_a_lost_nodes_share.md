@@ -1,6 +1,6 @@
 # A scenario that takes seconds waits more than 2 s longer when nodes are lost
 
-State: open
+State: inherent
 Class: faults
 Found by: not recorded
 

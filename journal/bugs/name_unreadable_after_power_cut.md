@@ -1,6 +1,6 @@
 # After a power cut that two of five machines do not survive, a name that was being committed cannot be read
 
-State: open
+State: inherent
 Class: faults
 Found by: the readers of version 0.2
 

@@ -14,6 +14,6 @@ that folder. So a node follows only the lines of its own seeds, only while none 
 
 To refuse to retire the last seed would also keep the promise, but would stop a renewal of machines that works today.
 
-**Test.** `bugs/mended/no_node_joins_once_the_seeds_are_retired.py`.
+**Test.** `bugs/mended/clusters/no_node_joins_once_the_seeds_are_retired.py`.
 
 **Cost.** Such a node joins 6 s later. One whose copy of the credentials is older than the retirements has no way to the cluster, and still logs that it needs a living seed.

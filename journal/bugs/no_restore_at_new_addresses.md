@@ -14,6 +14,6 @@ answers that has a log. (They now [wait for a seed of their cluster](restore_dri
 all at once, so whoever has no backup must start them at the old ones, and make one. A log at another address could be the last resort of a recovery. That was not tried, since copies that
 are recovered beside their running originals would make two catalogs of one cluster.
 
-**Test.** `bugs/mended/no_restore_at_new_addresses.py`, which now follows the manual's drill, and `whatif/tests/it/backups.rs`.
+**Test.** `bugs/mended/clusters/no_restore_at_new_addresses.py`, which now follows the manual's drill, and `whatif/tests/it/backups.rs`.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ The founder's own calls, by which it would add a voter, wait among them and are 
 **Fix.** Only voters and [delegates](../delegates.md) call etcd, and a node without a map goes through a voter's node, which batches the calls. A handshake that has begun is seen through,
 and the voters are in place before the others join.
 
-**Test.** `bugs/mended/nodes_that_start_at_once_never_form.py`, which asks that all serve and take a write, and `simulation/crowds.rs`.
+**Test.** `bugs/mended/clusters/nodes_that_start_at_once_never_form.py`, which asks that all serve and take a write, and `simulation/crowds.rs`.
 
 **Cost.** One more hop on each call to the catalog.

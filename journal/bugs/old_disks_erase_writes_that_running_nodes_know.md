@@ -12,7 +12,7 @@ Found by: the readers of version 0.2
 saves the latest, and tells it in each question and reply. No log that ends before a mark resumes. Revisions would not do: they cannot be
 read off a stopped log, and a bare quorum may rightly forget some.
 
-**Test.** `no_log_resumes_behind_a_witness`, and `bugs/mended/old_disks_erase_writes_that_running_nodes_know.py`.
+**Test.** `no_log_resumes_behind_a_witness`, and `bugs/mended/clusters/old_disks_erase_writes_that_running_nodes_know.py`.
 
 **Cost.** Each look for the margin asks a voter twice, not once. Every node syncs a small file after a commit, in the background and at most
 ten times a second.

@@ -11,4 +11,4 @@ from before. The four lack the load, and acknowledge writes. When E and F return
 
 **Fix.** After a power cut [every voter must be there](../cold-start.md), or an operator recovers.
 
-**Test.** `resume::four_voters_resume_only_if_three_have_run_throughout`, `bugs/mended/old_images_beside_voters_that_were_replaced.py`.
+**Test.** `resume::four_voters_resume_only_if_three_have_run_throughout`, `bugs/mended/clusters/old_images_beside_voters_that_were_replaced.py`.

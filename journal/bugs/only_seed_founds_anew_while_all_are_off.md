@@ -20,6 +20,6 @@ These were considered, and fail:
 
 If an operator runs `init` there by mistake, nothing is deleted, and the seed [stops when the others call](seed_founds_while_its_cluster_is_off.md).
 
-**Test.** `asking::two_empty_founders_wait_for_init_which_never_founds_a_second_cluster`, and `bugs/mended/only_seed_founds_anew_while_all_are_off.py`.
+**Test.** `asking::two_empty_founders_wait_for_init_which_never_founds_a_second_cluster`, and `bugs/mended/clusters/only_seed_founds_anew_while_all_are_off.py`.
 
 **Cost.** One command, once, for a cluster of one or two founders.

@@ -1,6 +1,6 @@
 # After a power cut that one voter does not survive, the cluster waits for an operator
 
-State: open
+State: inherent
 Class: faults
 Found by: not recorded
 

@@ -15,6 +15,6 @@ all of it, and is set aside otherwise. While there is no leader, nodes without a
 If both histories have acknowledged writes, the one with the later mark goes on, and the other's witnesses stay out, keep their logs and say
 so.
 
-**Test.** The tests of `voters/history.rs` and `voters/witness.rs`, and `bugs/mended/present_voters_yield_to_three_former_ones.py`.
+**Test.** The tests of `voters/history.rs` and `voters/witness.rs`, and `bugs/mended/clusters/present_voters_yield_to_three_former_ones.py`.
 
 **Cost.** One write to etcd for each election. Up to two logs that were set aside stay in a node's folder.

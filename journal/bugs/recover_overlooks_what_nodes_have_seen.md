@@ -11,6 +11,6 @@ Found by: a tester
 
 **Fix.** It asks the nodes for that too, and says that changes are lacking if the recovered catalog has fewer. A node notes a change a moment after it is made, so the sentence keeps its hedge.
 
-**Test.** `bugs/mended/recover_overlooks_what_nodes_have_seen.py`.
+**Test.** `bugs/mended/clusters/recover_overlooks_what_nodes_have_seen.py`.
 
 **Cost.** A new call, which older nodes do not answer, and one more read of the recovered catalog. A change that was enacted but never acknowledged is reported too.

@@ -18,7 +18,7 @@ may be the one that was recovered from.
 
 While the cut lasts, the recovered side answers without the majority's writes. It cannot tell them from lost voters, and was told to go on.
 
-**Test.** The tests of `voters/dispute.rs`, and `bugs/mended/recover_through_a_cut_off_minority_wins.py`.
+**Test.** The tests of `voters/dispute.rs`, and `bugs/mended/clusters/recover_through_a_cut_off_minority_wins.py`.
 
 **Cost.** One node that returns with changes which a recovery has overlooked stops the cluster, until it is stopped or the command is run
 again. Each transaction has one more condition. A new flag, and a message that earlier versions refuse: upgrade every node before a recovery.

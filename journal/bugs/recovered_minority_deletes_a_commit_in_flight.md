@@ -11,6 +11,6 @@ The table could not be read, with its older rows. It takes `cluster recover` bes
 
 **Fix.** A write that a recovery finds open [counts as open](../files-for-a-silent-voter.md#writes-that-a-recovery-finds-open) until every member is back or retired (`cluster/src/replication/undecided.rs`). So its files stay, and are repaired.
 
-**Test.** `what_a_write_that_a_recovery_found_open…` in `cluster/src/simulation/erasing.rs`, and `bugs/mended/recovered_minority_deletes_a_commit_in_flight.py`.
+**Test.** `what_a_write_that_a_recovery_found_open…` in `cluster/src/simulation/erasing.rs`, and `bugs/mended/clusters/recovered_minority_deletes_a_commit_in_flight.py`.
 
 **Cost.** After a recovery without some voter, what its open writes had staged keeps three copies until every node is back or retired. If there were any, so do the versions that were still being read.

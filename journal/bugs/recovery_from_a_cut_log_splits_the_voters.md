@@ -12,6 +12,6 @@ had joined, the nodes refused the catalog as having gone back in time, and the o
 
 **Fix.** The etcd of a recovery takes a snapshot at once (`etcd/process.rs`), so every new voter is sent its database.
 
-**Test.** `bugs/mended/recovery_from_a_cut_log_splits_the_voters.py`.
+**Test.** `bugs/mended/clusters/recovery_from_a_cut_log_splits_the_voters.py`.
 
 **Cost.** If the log was shorter than 10,000 entries, that voter takes snapshots more often until it next starts.

@@ -14,6 +14,6 @@ anew from the damaged one.
 the other. So is an etcd that never answers, which used to make every later run say that another recovery had come between. A log that a
 recovery has passed over may have had the last changes, so it is kept like a refuted one.
 
-**Test.** `bugs/mended/recovery_goes_on_from_a_damaged_database.py`.
+**Test.** `bugs/mended/clusters/recovery_goes_on_from_a_damaged_database.py`.
 
 **Cost.** One more read of the catalog in a recovery. After such damage the command must be run twice.

@@ -10,6 +10,6 @@ Found by: a second reader
 
 **Fix.** A report names its node, so a voter can tell whether its member's address leads to itself.
 
-**Test.** `bugs/mended/respelt_voters_never_resume.py`.
+**Test.** `bugs/mended/clusters/respelt_voters_never_resume.py`.
 
 **Cost.** None.

@@ -18,6 +18,6 @@ If the seeds run as another cluster, the node exits and says so, as before.
 
 Those guesses have since given way to [`--moved-from`](../asking-the-operator.md) (`cluster/src/moving.rs`). Only the wait for a seed stays.
 
-**Test.** `bugs/mended/restore_drill_takes_the_originals_rows.py`.
+**Test.** `bugs/mended/clusters/restore_drill_takes_the_originals_rows.py`.
 
 **Cost.** One small file. A node that moves, and whose seeds are all new, needs a living node among them. It once found its cluster without.

@@ -13,6 +13,6 @@ which works through them when it wakes, while new ones are abandoned behind them
 **Fix.** Only voters and [delegates](../delegates.md) call etcd, each with one batch out at a time, and a member whose delegate is overdue turns to other delegates and not to etcd.
 Lateness drops no link. Copies of a transaction back off and come out of a budget, and one search for the leader serves them all.
 
-**Test.** `bugs/mended/retries_keep_paused_voters_down.py`, which pauses the voters for a minute and asks for a write and full health in 30 s, and `simulation/crowds.rs`.
+**Test.** `bugs/mended/clusters/retries_keep_paused_voters_down.py`, which pauses the voters for a minute and asks for a write and full health in 30 s, and `simulation/crowds.rs`.
 
 **Cost.** A node that alone can reach the voters, while its three delegates answer it and cannot, loses its lease.

@@ -11,6 +11,6 @@ Found by: not recorded
 
 **Fix.** It waits as long as that bound says.
 
-**Test.** The analyst's statement in `bugs/mended/catalog_query_ignores_unreachable_timeout.py`.
+**Test.** The analyst's statement in `bugs/mended/clusters/catalog_query_ignores_unreachable_timeout.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections
 
-State: open
+State: inherent
 Class: faults
 Found by: not recorded
 

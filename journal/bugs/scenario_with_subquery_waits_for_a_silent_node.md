@@ -10,7 +10,7 @@ Found by: the readers of version 0.2
 
 **Fix.** Who waits is told apart from what it costs: every stage of a scenario is interactive (`Dataflow::is_awaited`).
 
-**Test.** `bugs/mended/scenario_with_subquery_waits_for_a_silent_node.py`.
+**Test.** `bugs/mended/clusters/scenario_with_subquery_waits_for_a_silent_node.py`.
 
 **Cost.** A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to
 three times.

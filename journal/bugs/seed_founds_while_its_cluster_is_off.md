@@ -11,6 +11,6 @@ Found by: not recorded
 **Fix.** No request goes to an address at which a stranger has answered, and a voter stops as soon as more strangers call on it than its
 cluster has nodes. Until they call, the seed cannot know: give `--nodes`, or several seeds, and it does not found at all.
 
-**Test.** `bugs/mended/seed_founds_while_its_cluster_is_off.py`.
+**Test.** `bugs/mended/clusters/seed_founds_while_its_cluster_is_off.py`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Found by: the readers of version 0.2
 **Fix.** A voter that has its log needs next to no new room to start, and a restart no longer replaces its log. The log says when full disks
 are the obstacle.
 
-**Test.** `bugs/mended/small_full_disks_never_start_again.py`. The full-sized reserve and ballast have tests in `store/src/space.rs`.
+**Test.** `bugs/mended/clusters/small_full_disks_never_start_again.py`. The full-sized reserve and ballast have tests in `store/src/space.rs`.
 
 **Cost.** None.

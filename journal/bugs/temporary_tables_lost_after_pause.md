@@ -13,6 +13,6 @@ session.
 been given up, the session ends with `57P01` and the reason. The write cannot be kept instead: a silent node cannot be
 told from a dead one, whose files must go.
 
-**Test.** `bugs/mended/temporary_tables_lost_after_pause.py`.
+**Test.** `bugs/mended/clusters/temporary_tables_lost_after_pause.py`.
 
 **Cost.** Such a session must connect again.

@@ -10,6 +10,6 @@ Found by: a tester who had not written the code
 
 **Fix.** After a power cut all three voters must be there.
 
-**Test.** `resume::two_that_remember_three_nodes_may_be_on_images_from_before_there_were_five`, `bugs/mended/two_images_from_before_the_cluster_grew.py`.
+**Test.** `resume::two_that_remember_three_nodes_may_be_on_images_from_before_there_were_five`, `bugs/mended/clusters/two_images_from_before_the_cluster_grew.py`.
 
 **Cost.** On three or four nodes, a power cut that ruins a voter's disk takes `whatif cluster recover`.

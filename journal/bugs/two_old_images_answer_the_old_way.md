@@ -15,6 +15,6 @@ It would not help to have the voters note that one of them is away before they a
 Clocks fail too, since the power may have been off for just as long.
 
 **Test.** `etcd::histories`, `asking::a_power_cut_that_ruins_two_of_five_disks_takes_an_operator_and_loses_nothing`,
-`bugs/mended/two_old_images_answer_the_old_way.py`, and on seven nodes `bugs/mended/old_images_outvote_their_successors.py`.
+`bugs/mended/clusters/two_old_images_answer_the_old_way.py`, and on seven nodes `bugs/mended/clusters/old_images_outvote_their_successors.py`.
 
 **Cost.** An operator's step, if a voter does not come through a power cut.

@@ -16,7 +16,7 @@ their nodes gave up the ballast.
 and returns on its own log. That three do needs three such coincidences at once. For the end of a file of the log, see
 `voters_all_outgrow_a_log_file_at_once`.
 
-**Test.** `bugs/mended/voters_all_save_a_snapshot_at_once.py`.
+**Test.** `bugs/mended/clusters/voters_all_save_a_snapshot_at_once.py`.
 In 180 more fillings under writes, two single voters exited, each at a snapshot, and no read was refused.
 
 **Cost.** A voter keeps up to half as many entries again in memory and in its log.

@@ -11,6 +11,6 @@ Found by: the readers of version 0.2
 **Fix.** The node allocates the database's blocks 8 MiB ahead, from outside. A voter that exits all the same returns on its own log as soon
 as there is room.
 
-**Test.** `bugs/mended/voters_exit_when_every_disk_fills.py`: no voter exits in four fillings.
+**Test.** `bugs/mended/clusters/voters_exit_when_every_disk_fills.py`: no voter exits in four fillings.
 
 **Cost.** 8 MiB on each voter's disk.

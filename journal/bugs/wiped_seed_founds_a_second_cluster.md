@@ -13,6 +13,6 @@ lost.
 meanwhile, nothing can tell it so; it then stops its voter as soon as the others call. Each new etcd has a random
 cluster token, so two that were founded at one address never take each other's messages.
 
-**Test.** `bugs/mended/wiped_seed_founds_a_second_cluster.py`.
+**Test.** `bugs/mended/clusters/wiped_seed_founds_a_second_cluster.py`.
 
 **Cost.** A new cluster starts 6 s later, unless `whatif cluster up` has just made it.

@@ -11,6 +11,6 @@ Found by: the readers of version 0.2
 **Fix.** Any node takes one of its own cluster. A node that has never had a cluster takes it from a voter that has a leader and shares a
 seed with it.
 
-**Test.** `bugs/mended/wiped_seeds_never_rejoin.py`.
+**Test.** `bugs/mended/clusters/wiped_seeds_never_rejoin.py`.
 
 **Cost.** None.
