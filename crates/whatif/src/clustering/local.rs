@@ -4,6 +4,7 @@
 //! DIR/cluster.json   each node's address for clients, folder, process and command
 //! DIR/credentials/   outside the nodes' folders, so that a node can lose its own
 //! DIR/credentials/roll/   an empty file for each node that has started with those, named by its peer address
+//! DIR/founding       there until the cluster has first served
 //! DIR/node-N/        all the state of node N
 //! DIR/node-N.log
 //! ```
@@ -27,6 +28,7 @@ use tokio::time::{Instant, sleep};
 
 const DESCRIPTION: &str = "cluster.json";
 const CREDENTIALS: &str = "credentials";
+const FOUNDING: &str = "founding";
 const ROLL: &str = "roll";
 const SEEDS: usize = 5;
 const START_WITHIN: Duration = Duration::from_secs(300);
@@ -136,7 +138,12 @@ fn describe(flags: &UpFlags, folder: &Path, credentials: &Path) -> Result<Descri
 }
 
 async fn start(folder: &Path, description: &mut Description, children: &mut Vec<Child>) -> Result<()> {
-    let is_fresh = !folder.join(DESCRIPTION).try_exists()?;
+    // A node that has signed the roll may hold a cluster, whatever has become of the other files here.
+    let is_fresh =
+        !folder.join(DESCRIPTION).try_exists()? && fs::read_dir(folder.join(CREDENTIALS).join(ROLL))?.next().is_none();
+    if is_fresh {
+        File::create(folder.join(FOUNDING))?;
+    }
     for node in &mut description.nodes {
         // Otherwise whatever has the port would be taken for the node.
         drop(std::net::TcpListener::bind(&node.sql).with_context(|| format!("cannot listen on {}", node.sql))?);
@@ -187,7 +194,9 @@ async fn recover(folder: &Path, nodes: &[Node]) -> Result<()> {
 }
 
 async fn await_service(folder: &Path, nodes: &[Node]) -> Result<()> {
-    if nodes.len() < FOUNDERS_WITHOUT_INIT_MIN && !nodes.iter().any(|node| cluster::has_retired(&node.data)) {
+    // At any later start, `init` would found a second cluster on an emptied node.
+    let is_founding = folder.join(FOUNDING).try_exists()?;
+    if is_founding && nodes.len() < FOUNDERS_WITHOUT_INIT_MIN {
         Remote::new(&nodes[0].peer, Some(&folder.join(CREDENTIALS)))?.init().await?;
     }
     let (began, mut has_reported) = (Instant::now(), false);
@@ -200,6 +209,10 @@ async fn await_service(folder: &Path, nodes: &[Node]) -> Result<()> {
             }
             sleep(POLL).await;
         }
+    }
+    if is_founding {
+        fs::remove_file(folder.join(FOUNDING))?;
+        File::open(folder)?.sync_all()?;
     }
     Ok(())
 }

@@ -174,3 +174,19 @@ fn a_rolling_restart_needs_no_operator_though_it_waits_only_for_each_port() -> R
     }
     Ok(())
 }
+
+/// Other nodes may have joined since, and be off.
+#[test]
+fn up_founds_no_second_cluster_on_emptied_disks() -> Result<()> {
+    let mut service = Service::start(WHATIF, 2)?;
+    let peer = peer_address(&service, 0)?;
+    (0..2).try_for_each(|node| service.wipe(node))?;
+    let mut up = Up::start(&service)?;
+    let asks =
+        || fs::read_to_string(service.data(0).with_extension("log")).is_ok_and(|log| log.contains("cluster init"));
+    crate::governing::eventually("the node asks for `init`", asks);
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(order_with(&service, &["init"], &peer)?.contains("is founded"));
+    assert!(up.0.wait()?.success());
+    Ok(())
+}
