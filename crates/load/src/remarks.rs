@@ -11,13 +11,17 @@ use serde::{Deserialize, Serialize};
 use statement::Call;
 use tables::NewFiles;
 
-/// Of notes, and of skipped rows.
+/// Of notes, of unused keys, and of skipped rows.
 const MAX_TOLD: usize = 10;
 const MAX_REMARK_BYTES: usize = 600;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Remarks {
     notes: BTreeSet<String>,
+    /// JSON's keys that have no column. They are often many, and must not crowd out the notes.
+    unused_keys: BTreeSet<String>,
+    /// Whether a note or a key found no room.
+    has_untold: bool,
     skipped_rows: u64,
     /// Why some of those were skipped.
     reasons: Vec<String>,
@@ -25,13 +29,28 @@ pub(crate) struct Remarks {
 
 impl Remarks {
     pub fn append(&mut self, other: Remarks) {
-        self.notes.extend(other.notes.into_iter().take(MAX_TOLD - self.notes.len()));
+        self.has_untold |= other.has_untold;
+        for (own, more) in [(&mut self.notes, other.notes), (&mut self.unused_keys, other.unused_keys)] {
+            for remark in more {
+                if own.len() < MAX_TOLD {
+                    own.insert(remark);
+                } else {
+                    self.has_untold |= !own.contains(&remark);
+                }
+            }
+        }
         self.reasons.extend(other.reasons.into_iter().take(MAX_TOLD - self.reasons.len()));
         self.skipped_rows += other.skipped_rows;
     }
 
     pub fn tell(self, call: &Call) {
         self.notes.into_iter().for_each(|note| call.notice(note));
+        self.unused_keys
+            .iter()
+            .for_each(|key| call.notice(format!("the key \"{key}\" has no column, and is left out")));
+        if self.has_untold {
+            call.notice("further notices like these are left out");
+        }
         self.reasons.iter().for_each(|reason| call.notice(format!("skipped a row: {reason}")));
         match self.skipped_rows {
             0 => {}
@@ -48,6 +67,10 @@ pub(crate) struct SharedRemarks(Arc<Mutex<Remarks>>);
 impl SharedRemarks {
     pub fn note(&self, note: String) {
         self.0.lock().append(Remarks { notes: [shortened(note)].into(), ..Remarks::default() });
+    }
+
+    pub fn leave_out_key(&self, key: &str) {
+        self.0.lock().append(Remarks { unused_keys: [shortened(key.into())].into(), ..Remarks::default() });
     }
 
     pub fn skip_row(&self, reason: impl FnOnce() -> Error) {

@@ -186,8 +186,10 @@ impl Target {
 
     /// Whether a row with this error is left out. It is not if the error tells that all rows may be misread.
     pub fn skips(&self, error: &Error) -> bool {
-        let is_of_value =
-            error.code.as_str().starts_with("22") && ![Code::BAD_COPY, BAD_ENCODING].contains(&error.code);
+        // No column holds a NaN or an infinity. A whole column of an unsupported type has the same code, and would lose every row.
+        let is_not_finite = error.code == Code::UNSUPPORTED && error.message.starts_with("the value \"");
+        let is_of_value = (error.code.as_str().starts_with("22") || is_not_finite)
+            && ![Code::BAD_COPY, BAD_ENCODING].contains(&error.code);
         self.rules.skips_bad_rows && is_of_value && !DateOrder::is_wanted_by(error)
     }
 

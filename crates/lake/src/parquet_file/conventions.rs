@@ -116,9 +116,9 @@ impl<'a> Footer<'a> {
         Footer { notes, original, in_spark }
     }
 
-    /// That of a file with so many rows.
-    pub fn range_index(&self, rows: u64) -> Option<RangeIndex> {
-        RangeIndex::noted(self.notes.get("pandas")?, rows)
+    /// Those of a file with so many rows.
+    pub fn range_indexes(&self, rows: u64) -> Vec<RangeIndex> {
+        self.notes.get("pandas").map_or(vec![], |notes| RangeIndex::noted(notes, rows))
     }
 
     /// Texts and times mean what they say under any extension type, and bare integers need not.

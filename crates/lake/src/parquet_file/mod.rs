@@ -43,7 +43,8 @@ pub struct ParquetFile {
     /// For each field that is stored.
     conventions: Vec<Convention>,
     /// The last field, if that is not.
-    index: Option<RangeIndex>,
+    /// For the fields after those that are stored.
+    indexes: Vec<RangeIndex>,
 }
 
 /// One of a file's outermost columns.
@@ -73,18 +74,18 @@ impl ParquetFile {
                 (StoredField { name, ty: type_of(read, &convention), id, read_as, is_stored: true }, convention)
             });
             let (mut fields, conventions): (Vec<_>, _) = described.unzip();
-            let index = notes.range_index(footer.metadata().file_metadata().num_rows() as u64);
-            let index = index.filter(|index| fields.iter().all(|field| field.name != index.name));
+            let mut indexes = notes.range_indexes(footer.metadata().file_metadata().num_rows() as u64);
+            indexes.retain(|index| fields.iter().all(|field| field.name != index.name));
             // A program that has taken a column out, to partition by it, has also dealt the rows anew.
-            let index = index.filter(|index| index.columns_beside <= fields.len());
-            fields.extend(index.iter().map(|index| StoredField {
+            indexes.retain(|index| index.columns_beside <= fields.len());
+            fields.extend(indexes.iter().map(|index| StoredField {
                 name: index.name.clone(),
                 ty: Ok(Some(Type::Int8)),
                 id: None,
                 read_as: DataType::Int64,
                 is_stored: false,
             }));
-            Ok(Arc::new(ParquetFile { ranges, footer, fields, conventions, index }))
+            Ok(Arc::new(ParquetFile { ranges, footer, fields, conventions, indexes }))
         })
         .await
     }
@@ -153,8 +154,8 @@ impl ParquetFile {
 
     /// Fetches these fields of a row group. They must ascend.
     pub async fn fetch(self: Arc<Self>, group: usize, mut fields: Vec<usize>) -> Result<Decoder> {
-        let rows_before = || self.row_groups()[..group].iter().map(|group| group.num_rows() as u64).sum();
-        let index_from = fields.pop_if(|field| !self.fields[*field].is_stored).map(|_| rows_before());
+        let next_row = self.row_groups()[..group].iter().map(|group| group.num_rows() as u64).sum();
+        let indexes = fields.split_off(fields.partition_point(|field| self.fields[*field].is_stored));
         if self.bytes_of(group, &fields, ColumnChunkMetaData::compressed_size) > MAX_ROW_GROUP_BYTES {
             let message = format!("the file has a row group of more than {} MiB", MAX_ROW_GROUP_BYTES >> 20);
             return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Write it with smaller row groups."));
@@ -172,7 +173,7 @@ impl ParquetFile {
                 .with_batch_size((BATCH_BYTES / row_bytes.max(1)).clamp(1, MAX_BATCH_ROWS) as usize);
             builder.build()?.next_row_group().await
         };
-        Ok(Decoder { reader: contain(fetching).await?, file: self, fields, rows_left: rows, index_from })
+        Ok(Decoder { reader: contain(fetching).await?, file: self, fields, indexes, next_row, rows_left: rows })
     }
 }
 
@@ -182,8 +183,10 @@ pub struct Decoder {
     fields: Vec<usize>,
     reader: Option<ParquetRecordBatchReader>,
     rows_left: u64,
-    /// The place in the file of the next row, if its index is wanted.
-    index_from: Option<u64>,
+    /// The fields to give that are not stored.
+    indexes: Vec<usize>,
+    /// Its place in the file.
+    next_row: u64,
 }
 
 impl Decoder {
@@ -197,10 +200,10 @@ impl Decoder {
         self.rows_left -= stored.num_rows() as u64;
         let as_meant = |(array, field): (&ArrayRef, &usize)| self.file.conventions[*field].apply(array);
         let mut columns: Vec<_> = stored.columns().iter().zip(&self.fields).map(as_meant).try_collect()?;
-        if let Some((index, next)) = self.file.index.as_ref().zip(self.index_from.as_mut()) {
-            let first = std::mem::replace(next, *next + stored.num_rows() as u64);
-            columns.push(index.values(first..*next));
-        }
+        let rows = self.next_row..self.next_row + stored.num_rows() as u64;
+        let index = |field: &usize| &self.file.indexes[field - self.file.conventions.len()];
+        columns.extend(self.indexes.iter().map(|field| index(field).values(rows.clone())));
+        self.next_row = rows.end;
         batch_of(columns, stored.num_rows()).map(Some)
     }
 }

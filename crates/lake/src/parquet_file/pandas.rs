@@ -59,14 +59,17 @@ pub(super) struct RangeIndex {
 }
 
 impl RangeIndex {
-    /// That which pandas has noted, if it has a name. It does not count once another program has changed the number of rows.
-    pub fn noted(notes: &str, rows: u64) -> Option<RangeIndex> {
-        let notes: serde_json::Value = serde_json::from_str(notes).ok()?;
-        let index = RangeIndex::deserialize(&notes["index_columns"][0]).ok()?;
-        let (span, step) = (i128::from(index.stop) - i128::from(index.start), i128::from(index.step));
-        let length = (span + step - step.signum()).checked_div(step)?.max(0);
-        (length == i128::from(rows))
-            .then(|| RangeIndex { columns_beside: notes["columns"].as_array().map_or(0, Vec::len), ..index })
+    /// The levels that pandas has noted so, if they have names. None counts once another program has changed the number of rows.
+    pub fn noted(notes: &str, rows: u64) -> Vec<RangeIndex> {
+        let notes: serde_json::Value = serde_json::from_str(notes).unwrap_or_default();
+        let of_level = |level| {
+            let index = RangeIndex::deserialize(level).ok()?;
+            let (span, step) = (i128::from(index.stop) - i128::from(index.start), i128::from(index.step));
+            let length = (span + step - step.signum()).checked_div(step)?.max(0);
+            (length == i128::from(rows))
+                .then(|| RangeIndex { columns_beside: notes["columns"].as_array().map_or(0, Vec::len), ..index })
+        };
+        notes["index_columns"].as_array().into_iter().flatten().filter_map(of_level).collect()
     }
 
     /// For these of the file's rows.

@@ -134,7 +134,7 @@ fn column_of(key: &str, columns: &[&TableColumn], target: &Target) -> Result<Opt
         (Some(place), _) | (_, &[place]) => Ok(Some(place)),
         (_, []) => {
             if !target.rules.has_column_list {
-                target.remarks.note(format!("the key \"{key}\" has no column, and is left out"));
+                target.remarks.leave_out_key(key);
             }
             Ok(None)
         }

@@ -61,3 +61,11 @@ fn an_export_shows_instants_in_the_sessions_zone() {
     node.run("COPY (SELECT timestamptz '2026-04-01 00:30' AS at) TO '~/out' (FORMAT json)");
     assert_eq!(node.copy("FROM '~/out' (FORMAT json)"), "2026-04-01");
 }
+
+#[test]
+fn unused_keys_crowd_out_no_other_notice() {
+    let mut node = Loading::start("id integer, amount integer DEFAULT 0");
+    let others = String::from_iter((0..12).map(|number| format!(r#", "tag_{number}": 1"#)));
+    assert_eq!(node.load(format!(r#"{{"id": 1{others}}}"#), JSON), "1|0");
+    assert_says(node.notices(), &["no object has a key for column \"amount\"", "tag_0", "further notices"]);
+}

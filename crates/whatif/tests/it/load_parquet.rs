@@ -147,3 +147,15 @@ fn a_time_of_day_is_on_the_clocks_of_the_files_zone() {
     let ty = instants.data_type().clone();
     assert_eq!(Loading::start("v time").load(file_that_was(instants, ty), PARQUET), "01:30:00");
 }
+
+#[test]
+fn every_level_of_an_index_that_pandas_keeps_as_a_range_is_read() {
+    let range = |name, start, stop| {
+        format!(r#"{{"kind": "range", "name": "{name}", "start": {start}, "stop": {stop}, "step": 1}}"#)
+    };
+    let notes = format!(r#"{{"index_columns": ["v", {}, {}], "columns": [{{}}]}}"#, range("a", 4, 6), range("b", 7, 9));
+    let content = file(Int64Array::from(vec![1, 1]), &[("pandas", &notes)]);
+    let mut node = Loading::start("b integer, v integer, a integer");
+    assert_eq!(node.load(content, PARQUET), "7|1|4 8|1|5");
+    assert_eq!(node.copy("(b) FROM '~/file' (FORMAT parquet)"), "7|NULL|NULL 8|NULL|NULL");
+}

@@ -226,3 +226,10 @@ fn a_last_line_of_totals_is_told_of() {
         assert_eq!(node.notices().contains("doubles every sum"), is_told, "{end}");
     }
 }
+
+#[test]
+fn a_value_that_is_not_finite_is_skipped_like_any_other_bad_one() {
+    let mut node = Loading::start("rate numeric(6,2), valid_to date");
+    let rows = "1.50,2026-04-01\nNaN,2026-04-01\ninf,2026-04-01\n1.50,infinity\n";
+    assert_eq!(node.load(rows, "FORMAT csv, ON_ERROR ignore"), "1.50|2026-04-01");
+}
