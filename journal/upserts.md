@@ -22,3 +22,5 @@ To note the whole table as read would have made any two upserts conflict.
 
 That query has a row for each partner in `FROM`, and the write takes one of them. The two counts differ just if some row had several, and the statement is then refused and undone.
 If neither `SET` nor `RETURNING` reads the partners, the query has a semi join, and so gives each row once. Otherwise it would have to choose the partner that the write chose, which was not built.
+
+The second query did not last: [one-source.md](one-source.md) has what took its place, which is the second option after all.

@@ -4,7 +4,7 @@ Promise: RETURNING gives the rows as the statement leaves them, as in PostgreSQL
 Cause: session/src/change.rs runs RETURNING as a second query over the old versions, with the subqueries of SET and WHERE computed
 again, and compares only the counts. It does not ask whether the plan `is_steady`.
 """
-from lab import Cluster, failed, must, run, verdict
+from lab import Cluster, must, run, verdict
 
 TABLES = """CREATE TABLE calls (id integer, customer integer, minutes double precision) DISTRIBUTED BY (id);
 INSERT INTO calls SELECT n, n * 7 % 100000, 1.0 / n * power(10, n % 9) FROM generate_series(1, 300000) n;
@@ -16,7 +16,7 @@ with Cluster(n=3, flags=["--memory-mib", "800"]) as cluster, cluster.connect() a
     def differs(column, value):
         returned, stored = run(db, UPDATE.format(column, value)), must(db, f"SELECT {column} FROM totals")
         print("returned", returned, "stored", stored)
-        return returned != stored and not (failed(returned) and "0A000" in returned)
+        return returned != stored
 
     must(db, TABLES)
     assert not differs("exact", "id"), "the control"

@@ -1,14 +1,16 @@
 # A default that converts between dates and instants is computed once, in the zone of its maker
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
 **How it showed.** PostgreSQL does so at each INSERT, in the writer's. With DEFAULT DATE '2026-02-01' on a timestamptz made in Paris, a writer in Lima stores 31
 January 18:00, and PostgreSQL 1 February 00:00. Control: a plain literal, which both read when the table is made.
 
-**Cause.** a default is stored as a value of its column's type, so the conversion is folded at CREATE TABLE. To refuse such a default would be right too.
+**Cause.** A default was stored as one value of its column's type, so its conversions were made when it was set.
 
-**Fix.** None yet.
+**Fix.** A default that computes with instants keeps its text and its maker's settings. Each `INSERT`, `UPDATE`, `COPY` and scenario binds it as a view's text is bound: the literals under the maker's settings, and the rest under the writer's. A single date or timestamp was already kept uncast, so that also holds for tables of 0.6. A stored expression would not do, since the binder leaves no trace of a conversion in UTC.
 
-**Test.** `bugs/open/wrong/columns_default_converts_in_its_makers_zone.py`, which is expected to fail.
+**Test.** `definitions::a_default_keeps_its_literals_and_is_computed_in_the_writers_zone` and `a_copy_gets_the_defaults_of_its_own_zone` in `session`.
+
+**Cost.** Such a default is parsed once for each statement, and once for each row that says `DEFAULT` beside a subquery.

@@ -1,13 +1,15 @@
 # A timestamptz column with DEFAULT date '2026-02-01' stores the midnight of the table's maker, 11 hours from PostgreSQL's
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
 **How it showed.** As the title says; the script has the statements.
 
-**Cause.** `Statement::with_defaults_under` (crates/language/src/parse/mod.rs) computes the whole default once, in the zone of the session that makes it.
+**Cause.** A default was stored as one value of its column's type, so its conversions were made when it was set.
 
-**Fix.** None yet.
+**Fix.** A default that computes with instants keeps its text and its maker's settings. Each `INSERT`, `UPDATE`, `COPY` and scenario binds it as a view's text is bound: the literals under the maker's settings, and the rest under the writer's. A single date or timestamp was already kept uncast, so that also holds for tables of 0.6. A stored expression would not do, since the binder leaves no trace of a conversion in UTC.
 
-**Test.** `bugs/open/wrong/columns_default_is_converted_in_its_makers_zone.py`, which is expected to fail.
+**Test.** `definitions::a_default_keeps_its_literals_and_is_computed_in_the_writers_zone` and `a_copy_gets_the_defaults_of_its_own_zone` in `session`.
+
+**Cost.** Such a default is parsed once for each statement, and once for each row that says `DEFAULT` beside a subquery.

@@ -8,7 +8,7 @@ Found by: a tester (a model)
 
 **Cause.** A statement of several edits was checked by the files that it had changed. Those show which keys are left, and not which row has them.
 
-**Fix.** Each edit of such a statement is also checked for `RESTRICT`, against the children as the statement leaves them. That goes for a change in lots too. There the check comes before a `MERGE`'s insertions, so a row that it inserts into a table which is its own child is held only to `NO ACTION`.
+**Fix.** Each edit of such a statement is also checked for `RESTRICT`, against the children as the statement leaves them. That goes for a change in lots too. There the check at first [came before a `MERGE`'s insertions](merge_in_lots_ignores_restrict.md).
 
 **Test.** `golden/constraints_at_their_edges.slt`. `constraints::restrict_holds_in_a_change_that_is_made_in_lots`.
 

@@ -1,6 +1,6 @@
 # A large MERGE commits though it takes away a key that ON DELETE RESTRICT protects
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -8,8 +8,10 @@ Found by: a tester of 0.6 (a model)
 gives 23503, and so do we for a small source. With 500,000 more rows, which change nothing that the key reads, it succeeds. Control: the same MERGE with 100
 further rows.
 
-**Cause.** change_in_lots in session/src/lots.rs checks RESTRICT before merge in change.rs has made the insertions.
+**Cause.** Five kinds of write each called the constraints, and a change in lots checked `RESTRICT` before a `MERGE` had made its insertions.
 
-**Fix.** None yet.
+**Fix.** Every write fills a [draft](../drafts.md), and only its check, which comes last, gives the rows to the transaction.
 
-**Test.** `bugs/long/wrong/merge_in_lots_ignores_restrict.py`, which is expected to fail.
+**Test.** `limits::a_change_in_lots_keeps_restrict_and_returns_its_rows` in `session`.
+
+**Cost.** Under `RESTRICT`, the rows of the lots stay in memory while the other constraints are checked.

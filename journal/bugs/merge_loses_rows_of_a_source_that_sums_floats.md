@@ -1,15 +1,15 @@
 # A MERGE whose clauses cover every source row inserts thousands of customers twice, and thousands not at all
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
 **How it showed.** On three nodes, `MERGE 200191` for 200,000 customers, of whom 185,291 get a row. Exception 12 lets a sum vary, not a row vanish.
 
-**Cause.** `Binder::merge` (language/src/bind/merge.rs) makes one plan for the matches and one for each WHEN NOT MATCHED, and `merge` in session/src/change.rs
-runs each by itself. A sum of floats comes out otherwise in each. Nothing makes them `repeatable`, as it does a WITH query that is used twice, or asks whether
-they are `is_steady`, as RETURNING does.
+**Cause.** A `MERGE` has one plan for its matches and one for each clause that inserts. Each computed the source, and floats add up otherwise in another order.
 
-**Fix.** None yet.
+**Fix.** If more than one of its plans acts, all are made repeatable, as the copies of a `WITH` query are. That includes the subqueries of `ON` and of the clauses. See [one value for a statement's source](../one-source.md).
 
-**Test.** `bugs/long/wrong/merge_loses_rows_of_a_source_that_sums_floats.py`, which is expected to fail.
+**Test.** `repeated_sources::each_clause_of_a_merge_meets_the_same_source` in `session`.
+
+**Cost.** Such a sum shuffles and sorts its terms, and those of one group must fit a node's memory. Statements without a sum of floats pay nothing.

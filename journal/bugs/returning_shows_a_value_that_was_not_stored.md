@@ -8,8 +8,8 @@ Found by: a tester who read the new code
 
 **Cause.** `RETURNING` is a second query, which computes the subqueries again, and floats add up otherwise in another order.
 
-**Fix.** Such a statement is refused before it changes anything. To hand back the rows that the edit has written would answer it, and is not built.
+**Fix.** At first such a statement was refused. Now [the edit itself gives the rows](../one-source.md).
 
 **Test.** `bugs/mended/returning_shows_a_value_that_was_not_stored.py`.
 
-**Cost.** The refusal.
+**Cost.** None.

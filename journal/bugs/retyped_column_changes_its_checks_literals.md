@@ -8,8 +8,8 @@ Found by: a tester (a model) of the new types and functions
 
 **Cause.** The text was bound again, and a quoted literal takes the type of what it meets. PostgreSQL keeps its first.
 
-**Fix.** The literals are read under both versions of the table. Unless each has its former type, or is its former value widened, the change gets `0A000`.
+**Fix.** At first such a change was refused with `0A000`. Now [the text gets its casts](check_is_not_kept_as_postgresql_keeps_it.md), and the outcome is PostgreSQL's.
 
-**Test.** `golden/retyped_column_keeps_its_checks_meaning.slt`.
+**Test.** `definitions::a_check_keeps_its_literals_types_when_its_column_gets_another` and the seeded `random_checks_keep_their_casts_through_changes_of_type` in `session`, both against PostgreSQL.
 
-**Cost.** Such a constraint has to be dropped and added again.
+**Cost.** The constraint is listed with those casts from then on.

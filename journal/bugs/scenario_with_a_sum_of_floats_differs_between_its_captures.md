@@ -1,14 +1,15 @@
 # In one SELECT under one scenario, two captures of the same query and the table itself give different totals
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
 **How it showed.** As the title says; the script has the statements.
 
-**Cause.** `prepare_captures` and `prepare` in capture/src/ask/question.rs give each capture, and the tables, a `Database` that runs the statement's subquery
-again (`Earlier::inline` in database.rs). Nothing makes it `repeatable`, and on a cluster each run picks other rows.
+**Cause.** Each capture, the tables and each point of a sweep have a database of their own, which runs the statement's subqueries again.
 
-**Fix.** None yet.
+**Fix.** The statement's plans are made repeatable, unless the `SELECT` is sure to have one database. See [one value for a statement's source](../one-source.md).
 
-**Test.** `bugs/open/wrong/scenario_with_a_sum_of_floats_differs_between_its_captures.py`, which is expected to fail.
+**Test.** `repeated_sources::each_capture_and_point_of_a_scenario_meets_the_same_change` in `session`.
+
+**Cost.** Such a sum shuffles and sorts its terms, and those of one group must fit a node's memory. Statements without a sum of floats pay nothing. Nor does a scenario about one capture.

@@ -1,13 +1,15 @@
 # INSERT … VALUES … ON CONFLICT DO UPDATE … RETURNING gives its rows in another order than VALUES, and in a different one from run to run
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
 **How it showed.** As the title says; the script has the statements.
 
-**Cause.** `insert` in session/src/upsert.rs returns the updated rows, in the order of a hash map and a join, and then the new ones.
+**Cause.** The updated rows came first, in the order of a hash map and a join. A subquery in `RETURNING` could reorder those of a plain `INSERT` too.
 
-**Fix.** None yet.
+**Fix.** Each proposed row carries its place through the conflicts and the update, and `RETURNING` is sorted by it.
 
-**Test.** `bugs/open/wrong/upsert_returns_its_rows_out_of_order.py`, which is expected to fail.
+**Test.** `upserts::an_insert_returns_its_rows_in_the_order_proposed` in `session`, which is seeded.
+
+**Cost.** A sort of the returned rows.

@@ -1,6 +1,6 @@
 # A prepared write with RETURNING is committed, and then reported failed. asyncpg and JDBC send it again unasked, so it is applied twice
 
-State: open
+State: mended
 Class: lost
 Found by: a tester of 0.6 (a model)
 
@@ -8,8 +8,10 @@ Found by: a tester of 0.6 (a model)
 for. Its next run gets 0A000, "cached plan must not change result type", as in PostgreSQL. But here the update stays: after the driver's retry, a fee of 10 has
 cost 20. A `DELETE … RETURNING *` loses its rows: they are gone, and the client has only the error.
 
-**Cause.** crates/server/src/wire/connection.rs, `start_in_session`, calls `check_columns` after `execute`, in which a lone statement has committed.
+**Cause.** A lone statement committed inside the session, and the protocol then checked its columns, converted its values and counted its bytes. Each of those could fail.
 
-**Fix.** None yet.
+**Fix.** [The whole reply is made before the commit](../replies-before-commits.md). That also covers a wrong count of formats, a bad `Close` before `Sync`, the limit of an answer over HTTP, a right that was checked again after a slow commit, and the columns of `BACKUP`.
 
-**Test.** `bugs/open/lost/write_with_returning_is_committed_and_called_failed.py`, which is expected to fail.
+**Test.** `whatif/tests/it/replies.rs`, which draws a write for each fault and each way of sending it.
+
+**Cost.** A lone write holds its rows both as values and as bytes while it commits.

@@ -11,7 +11,7 @@
 //! | a foreign key, in the parent | a removed key that the parent lacks, and the child has |
 //!
 //! All these rows are plans (`change`), and the queries (`search`) cannot tell whether they are stored or supposed. A write gives
-//! versions of files (`writes`), and a scenario gives pinned versions with its edits on top (`capture/src/ask/constraints.rs`).
+//! versions of files (`draft`, `writes`), and a scenario gives pinned versions with its edits on top (`capture/src/ask/constraints.rs`).
 //!
 //! Most statements need no query. One that sets no constrained column has nothing to check, rows that it spells out are checked
 //! as they are, and the columns' ranges show that `rate * 0.9` is never negative (`at_hand`).
@@ -20,6 +20,7 @@ mod at_hand;
 mod carry;
 mod change;
 mod declared;
+mod draft;
 mod errors;
 mod search;
 mod writes;
@@ -38,12 +39,10 @@ use tables::{Constrained, Constraint, Id, Link, Rule};
 pub use self::carry::carried;
 pub use self::change::{Change, Touch, rows_of, source_of};
 pub use self::declared::columns_compared;
+pub use self::draft::{CheckedRows, Draft, Made};
 use self::errors::{Breach, Occasion};
 use self::search::Search;
-pub use self::writes::{
-    check_all_rows, check_edit, check_insert, check_merged, check_proposed, check_restricted, check_written,
-    is_restricted,
-};
+pub use self::writes::{check_all_rows, check_merged, check_proposed};
 
 /// The tables around a change.
 pub trait Tables: Sync {
@@ -59,9 +58,7 @@ pub trait Tables: Sync {
     fn readable(&self, plan: Plan) -> BoxFuture<'_, Result<(Plan, Inputs)>>;
 
     /// Fails unless the outcome may depend on these values. It is asked whatever the rows are, so a refusal tells nothing of them.
-    fn may_depend_on<'f>(&'f self, _: Dependence<'f>) -> BoxFuture<'f, Result<()>> {
-        Box::pin(async { Ok(()) })
-    }
+    fn may_depend_on<'f>(&'f self, on: Dependence<'f>) -> BoxFuture<'f, Result<()>>;
 
     /// Whether an error may quote the table's values to the user.
     fn may_quote<'f>(&'f self, table: &'f Constrained) -> BoxFuture<'f, bool>;

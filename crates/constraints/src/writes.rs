@@ -16,7 +16,7 @@ use tables::{Constrained, Constraint, Constraints, Entry, Id, Link, Merged, Rela
 use crate::change::{scan, values};
 use crate::errors::{Breach, Finding, Occasion};
 use crate::search::Search;
-use crate::{Change, Tables, Touch, check, check_on, children_of, orphans_left, rows_of, source_of};
+use crate::{Change, Dependence, Tables, Touch, check, check_on, children_of, orphans_left, rows_of, source_of};
 
 /// Gives the rows that a transaction has inserted into the table of this name, and not yet written.
 pub type Waiting<'a> = &'a (dyn Fn(&str) -> Vec<Vec<Value>> + Sync);
@@ -91,6 +91,11 @@ impl Tables for Stored<'_> {
         })
     }
 
+    fn may_depend_on<'f>(&'f self, on: Dependence<'f>) -> BoxFuture<'f, Result<()>> {
+        self.call.transaction.note_checked(&on.table.table.name);
+        Box::pin(async { Ok(()) })
+    }
+
     fn may_quote<'f>(&'f self, table: &'f Constrained) -> BoxFuture<'f, bool> {
         Box::pin(async move {
             let entry = self.entries.lock()[&table.id].clone();
@@ -103,13 +108,8 @@ fn concerns(touch: &Touch, table: &Entry) -> bool {
     table.constraints().is_some() && touch.concerns(&table.constrained())
 }
 
-/// The version that the statement has left.
-async fn latest(call: &Call, table: &Entry) -> Result<Arc<Entry>> {
-    Ok(call.transaction.find(&table.table.name).await?.expect("it was written to").entry)
-}
-
 /// Checks rows that are about to be inserted.
-pub async fn check_insert(call: &Call, table: &Entry, rows: &[Vec<Value>], waiting: Waiting<'_>) -> Result<()> {
+pub(crate) async fn check_insert(call: &Call, table: &Entry, rows: &[Vec<Value>], waiting: Waiting<'_>) -> Result<()> {
     if !concerns(&Touch::Inserts, table) {
         return Ok(());
     }
@@ -133,18 +133,18 @@ pub async fn check_proposed(call: &Call, table: &Entry, rows: &[Vec<Value>]) -> 
 }
 
 /// Checks an `UPDATE` or a `DELETE` that has been carried out on this version.
-pub async fn check_edit(call: &Call, before: &Entry, edit: &Edit) -> Result<()> {
+pub(crate) async fn check_edit(call: &Call, before: &Entry, after: &Entry, edit: &Edit) -> Result<()> {
     if !concerns(&Touch::of(edit), before) {
         return Ok(());
     }
     let stored = Stored::new(call);
     let table = stored.add(before);
-    let after = stored.rows_in(&table, &latest(call, before).await?.relations[0]);
+    let after = stored.rows_in(&table, &after.relations[0]);
     check(&stored, &Change { after, ..Change::of_edit(&table, &[], edit) }).boxed().await
 }
 
 /// Whether a foreign key with `RESTRICT` refers to the table.
-pub async fn is_restricted(call: &Call, table: &Entry) -> Result<bool> {
+pub(crate) async fn is_restricted(call: &Call, table: &Entry) -> Result<bool> {
     if table.constraints().is_none() {
         return Ok(false);
     }
@@ -157,13 +157,13 @@ pub async fn is_restricted(call: &Call, table: &Entry) -> Result<bool> {
 
 /// Checks `RESTRICT` for one of several edits that a statement has made of this version. A key that is in use may not leave its row,
 /// even if another row gets it, and the files do not show that.
-pub async fn check_restricted(call: &Call, before: &Entry, edit: &Edit) -> Result<()> {
+pub(crate) async fn check_restricted(call: &Call, before: &Entry, after: &Entry, edit: &Edit) -> Result<()> {
     if !concerns(&Touch::of(edit), before) {
         return Ok(());
     }
     let stored = Stored::new(call);
     let table = stored.add(before);
-    let after = stored.rows_in(&table, &latest(call, before).await?.relations[0]);
+    let after = stored.rows_in(&table, &after.relations[0]);
     let restricts = |options: &ReferenceOptions| match edit {
         Edit::Delete { .. } => options.restricts_delete,
         _ => options.restricts_update,
@@ -175,14 +175,14 @@ pub async fn check_restricted(call: &Call, before: &Entry, edit: &Edit) -> Resul
 }
 
 /// Checks whatever a statement has made of this version, going by the files that it has changed. Its edits need [`check_restricted`] too.
-pub async fn check_written(call: &Call, before: &Entry, touch: Touch) -> Result<()> {
+pub(crate) async fn check_written(call: &Call, before: &Entry, after: &Entry, touch: Touch) -> Result<()> {
     if !concerns(&touch, before) {
         return Ok(());
     }
     let checking = async {
-        let (stored, after) = (Stored::new(call), latest(call, before).await?);
-        let table = stored.add(&after);
-        let [(removed, _), (added, count)] = stored.difference(&table, before, &after).await?;
+        let stored = Stored::new(call);
+        let table = stored.add(after);
+        let [(removed, _), (added, count)] = stored.difference(&table, before, after).await?;
         let all = rows_of(&table, &[]);
         let added = if count == after.relations[0].statistics.rows { all.clone() } else { added };
         let change = Change { table: &table, touch, added, removed, after: all.clone(), edit: None, before: all };

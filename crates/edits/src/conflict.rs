@@ -1,7 +1,7 @@
 //! What `ON CONFLICT` does with each row that an `INSERT` proposes.
 //!
 //! PostgreSQL goes through the rows in order, and looks each up among those that are stored by then. Here the stored keys that any of them
-//! has are read once, and the walk is made in memory.
+//! has are read once, and the walk is made in memory. Each row is followed by its place, as in [`language::PROPOSED`].
 
 use algebra::{Plan, Source};
 use exact::{Code, Error, Expr, Function, Result, Value};
@@ -62,7 +62,7 @@ impl Conflicts {
     /// Takes in the pairs of a `DO UPDATE` for [`Conflicts::last_but_one`]. Where a key is freed, the last row that has it is new.
     pub fn free_keys(&mut self, pairs: &[Row], table: &Table, key: &UniqueKey) -> Result<()> {
         for pair in pairs {
-            let updated = &pair[pair.len() - table.columns.len()..];
+            let updated = Conflicts::updated_in(pair, table);
             let mut stored = updated.to_vec();
             key.positions.iter().zip(pair).for_each(|(position, old)| stored[*position] = old.clone());
             let freed = value_of(table, key, &stored);
@@ -72,6 +72,11 @@ impl Conflicts {
             self.new.push(self.last.remove(&(0, freed)).expect("a key is met last once"));
         }
         Ok(())
+    }
+
+    /// The new row, and its place, with which a pair of a `DO UPDATE` ends.
+    pub fn updated_in<'p>(pair: &'p [Value], table: &Table) -> &'p [Value] {
+        &pair[pair.len() - table.columns.len() - 1..]
     }
 
     /// For each stored row that still has its key, the last that meets it.

@@ -37,24 +37,44 @@ pub trait Reader: Sync {
     }
 }
 
+/// What a statement does to one row, as functions of that row before the change.
+pub struct Inlined {
+    pub edit: Edit,
+    /// The values of its `RETURNING`, for a row that meets the edit's condition.
+    pub returned: Vec<Expr>,
+}
+
+impl From<Edit> for Inlined {
+    fn from(edit: Edit) -> Inlined {
+        Inlined { edit, returned: vec![] }
+    }
+}
+
 /// The plain change that does the same to the table, as long as the other tables stay as they are.
 pub async fn inline(joined: JoinedChange, reader: &impl Reader) -> Result<Change> {
-    let edit = match &joined.effect {
-        Effect::Insert => Edit::Insert { rows: bounded(joined.rows.clone(), reader).await?.ok_or_else(too_many)? },
-        _ => match by_keys(&joined, reader).await {
+    let edit = inlined(&joined, reader).await?.edit;
+    Ok(Change { table: joined.table, edit, reads: joined.reads, position: joined.position })
+}
+
+/// The same for a statement that may have `RETURNING`.
+pub async fn inlined(joined: &JoinedChange, reader: &impl Reader) -> Result<Inlined> {
+    Ok(match &joined.effect {
+        Effect::Insert => Edit::Insert { rows: few_rows(joined.rows.clone(), reader).await? }.into(),
+        // Such a subquery is wanted for the rows that change, and not for all of its table.
+        _ if joined.returned.as_ref().is_some_and(|it| it.has_subquery) => by_distinct_rows(joined, reader).await?,
+        _ => match by_keys(joined, reader).await {
             Ok(Some(edit)) => edit,
-            Ok(None) => by_distinct_rows(&joined, reader).await?,
+            Ok(None) => by_distinct_rows(joined, reader).await?,
             // Read by itself, a join's other side may fail on rows that none of the table's asks for.
             Err(first) if first.code.is_about_data() => {
                 let is_no_answer = |error: &Error| [Code::LIMIT_EXCEEDED, Code::UNDECLARED].contains(&error.code);
-                by_distinct_rows(&joined, reader)
+                by_distinct_rows(joined, reader)
                     .await
                     .map_err(|error| if is_no_answer(&error) { first } else { error })?
             }
             Err(error) => return Err(error),
         },
-    };
-    Ok(Change { table: joined.table, edit, reads: joined.reads, position: joined.position })
+    })
 }
 
 pub(crate) fn too_many() -> Error {
@@ -80,12 +100,10 @@ async fn bounded_batch(plan: Plan, reader: &impl Reader) -> Result<Option<Batch>
     Ok((batch.rows <= CONSTANT_ROWS_MAX).then_some(batch))
 }
 
-/// The columns of the statement's plan that hold new values.
+/// The columns of the statement's plan that hold new values, and then those that it returns.
 pub(crate) fn new_values(joined: &JoinedChange) -> Vec<Column> {
-    match &joined.effect {
-        Effect::Update(set) => set.iter().map(|(_, column)| *column).collect(),
-        Effect::Delete | Effect::Insert => vec![],
-    }
+    let set = if let Effect::Update(set) = &joined.effect { &set[..] } else { &[] };
+    set.iter().map(|(_, column)| column).chain(joined.returned.iter().flat_map(|it| &it.columns)).copied().collect()
 }
 
 /// How an edit refers to each column of the changed table.
@@ -93,17 +111,20 @@ fn own_columns(joined: &JoinedChange) -> BTreeMap<Column, Expr> {
     joined.row.iter().zip(0..).map(|(column, id)| (*column, Column { id, ty: column.ty }.into())).collect()
 }
 
-fn edit(joined: &JoinedChange, condition: Expr, values: impl IntoIterator<Item = Expr>) -> Edit {
-    match &joined.effect {
+/// `values` are those of the [`new_values`].
+fn edit(joined: &JoinedChange, condition: Expr, values: impl IntoIterator<Item = Expr>) -> Inlined {
+    let mut values = values.into_iter();
+    let edit = match &joined.effect {
         Effect::Update(set) => {
-            Edit::Update { set: set.iter().map(|(position, _)| *position).zip(values).collect(), condition }
+            Edit::Update { set: set.iter().map(|(position, _)| *position).zip(&mut values).collect(), condition }
         }
         _ => Edit::Delete { condition },
-    }
+    };
+    Inlined { edit, returned: values.collect() }
 }
 
 /// Absent if some join is on more than equal keys, or if its other side is too large.
-async fn by_keys(joined: &JoinedChange, reader: &impl Reader) -> Result<Option<Edit>> {
+async fn by_keys(joined: &JoinedChange, reader: &impl Reader) -> Result<Option<Inlined>> {
     let wanted = new_values(joined);
     let plan = algebra::prune(joined.rows.clone().keep(wanted.clone()));
     let mut operators = vec![&plan];
@@ -264,14 +285,14 @@ fn distinct(plan: Plan, columns: Vec<Column>, fresh: &mut Fresh) -> Plan {
     plan.extend(constant, true.into()).aggregate(vec![constant], vec![])
 }
 
-async fn by_distinct_rows(joined: &JoinedChange, reader: &impl Reader) -> Result<Edit> {
+async fn by_distinct_rows(joined: &JoinedChange, reader: &impl Reader) -> Result<Inlined> {
     let wanted = new_values(joined);
     let (table, _) = outcomes(joined, joined.rows.clone(), &joined.reads, &wanted, reader).await?;
     Ok(looking_up(joined, table))
 }
 
 /// The edit that changes the rows which are among its `outcomes`.
-pub(crate) fn looking_up(joined: &JoinedChange, outcomes: Constants) -> Edit {
+pub(crate) fn looking_up(joined: &JoinedChange, outcomes: Constants) -> Inlined {
     let (condition, found) = outcomes.into_found();
     edit(joined, condition, new_values(joined).iter().enumerate().map(|(place, column)| found.value(place, column.ty)))
 }
@@ -353,7 +374,7 @@ impl Search<'_> {
         let ((condition, partners), mut known) = (partners.into_found(), own_columns(self.joined));
         known.extend(self.found.iter().enumerate().map(|(place, column)| (*column, partners.value(place, column.ty))));
         let values: Result<Vec<_>> = self.values.iter().map(|value| substituted(value, &known).simplify()).collect();
-        let edit = values.ok().filter(|_| !has_choice).map(|values| edit(self.joined, condition, values));
+        let edit = values.ok().filter(|_| !has_choice).map(|values| edit(self.joined, condition, values).edit);
         Ok(edit.map(|edit| Change { table: table.clone(), edit, reads: reads.clone(), position: *position }))
     }
 }

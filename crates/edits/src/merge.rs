@@ -9,11 +9,11 @@ use language::{BoundMerge, Edit, Table};
 
 use crate::apply::is_true;
 use crate::constants::Constants;
-use crate::inline::{Reader, few_rows};
+use crate::inline::{Inlined, Reader, few_rows};
 
 pub struct Matched {
     /// To be made in this order. No row is met by two.
-    pub edits: Vec<Edit>,
+    pub edits: Vec<Inlined>,
     pub pairs: u64,
 }
 
@@ -25,7 +25,7 @@ impl Matched {
 }
 
 /// The edits that these of its pairs come to.
-pub fn edits_for(merge: &BoundMerge, table: &Table, pairs: Vec<Vec<Value>>) -> Vec<Edit> {
+pub fn edits_for(merge: &BoundMerge, table: &Table, pairs: Vec<Vec<Value>>) -> Vec<Inlined> {
     let mut edits = vec![];
     let deletes = |pair: &Vec<Value>| matches!(pair[merge.reads.len()], Value::Int(action) if merge.actions[action as usize].is_empty());
     let (deleted, updated): (Vec<_>, Vec<_>) = pairs.into_iter().partition(deletes);
@@ -39,7 +39,7 @@ pub fn edits_for(merge: &BoundMerge, table: &Table, pairs: Vec<Vec<Value>>) -> V
         let set = merge.set.iter().zip(1..).map(|(at, place)| (*at, new_value(merge, table, &found, *at, place)));
         edits.push(Edit::Update { set: set.collect(), condition });
     }
-    edits
+    edits.into_iter().map(Inlined::from).collect()
 }
 
 /// To be given the count of the rows that a `MERGE`'s edits have changed.

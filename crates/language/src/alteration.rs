@@ -112,9 +112,9 @@ pub enum Alteration {
     },
 }
 
-/// An expression that is yet to be bound to a table.
+/// An expression that is yet to be bound to a table, and its text.
 #[derive(Clone, Debug)]
-pub struct Written(pub(crate) Arc<ast::Expr>);
+pub struct Written(pub(crate) Arc<ast::Expr>, pub(crate) String);
 
 impl TableColumn {
     /// Gives it a default, or none.
@@ -129,7 +129,27 @@ impl TableColumn {
             Ok((value @ Value::Text(_), None | Some(Type::Text))) if self.has_cut(&value) => Some((value, Type::Text)),
             _ => None,
         });
+        let is_zoned = |written: &&Written| {
+            let own_type = bind::free_constant(&written.0, dates).ok().and_then(|(_, ty)| ty);
+            match is_a_literal(&written.0) && own_type.is_none_or(|ty| ty == self.ty) {
+                true => false,
+                false => self.ty.innermost() == Type::Timestamptz || bind::has_instant(&written.0, dates),
+            }
+        };
+        self.zoned_default = written.filter(is_zoned).map(|written| (written.1.clone(), dates));
         Ok(())
+    }
+
+    /// What a row gets from a session with these settings. As in PostgreSQL, literals keep the meaning that they had when the default
+    /// was set, and all else is computed in the writer's time zone.
+    pub fn default_under(&self, dates: Dates) -> Result<Value> {
+        let text = match (&self.zoned_default, &self.uncast_default) {
+            (Some((text, written)), _) => crate::with_literals_as_stored(text, *written, dates),
+            (None, Some((moment, ty))) if [*ty, self.ty].contains(&Type::Timestamptz) => moment.to_sql(*ty),
+            _ => return Ok(self.default.clone()),
+        };
+        let value = crate::parse::expression(&text).and_then(|written| bind::column_default(&written, self, dates));
+        value.map_err(|error| Error { position: None, ..error })
     }
 
     /// Takes over the default of the column whose place it takes.
@@ -147,6 +167,8 @@ impl TableColumn {
         self.default = column.assigned_to(self, &table, dates)?.evaluate_row(&|_| value.clone())?;
         self.unrounded_default.clone_from(&old.unrounded_default);
         self.uncast_default = ((ty.is_moment() && ty != self.ty) || self.has_cut(value)).then(|| (value.clone(), ty));
+        self.zoned_default.clone_from(&old.zoned_default);
+        self.default = self.default_under(dates)?;
         Ok(())
     }
 
@@ -164,7 +186,7 @@ impl Written {
 
     /// Just a column.
     pub fn column(name: &Name) -> Written {
-        Written(Arc::new(ast::Expr::Identifier(ast::Ident::with_quote('"', &name.text))))
+        Written(Arc::new(ast::Expr::Identifier(ast::Ident::with_quote('"', &name.text))), crate::quote(&name.text))
     }
 }
 
@@ -267,6 +289,15 @@ impl Table {
             }
         }
         Ok(table)
+    }
+}
+
+/// Whether it is one literal, with or without a type.
+fn is_a_literal(written: &ast::Expr) -> bool {
+    match written {
+        ast::Expr::Nested(expr) => is_a_literal(expr),
+        ast::Expr::Cast { expr, .. } => matches!(**expr, ast::Expr::Value(_)),
+        _ => matches!(written, ast::Expr::Value(_) | ast::Expr::TypedString(_)),
     }
 }
 

@@ -75,9 +75,9 @@ impl CheckText {
         bound.map_err(|error| Error { position: self.position.zip(error.position).map(|(a, b)| a + b - 1), ..error })
     }
 
-    /// Its quoted literals, which take their types from the table's columns.
-    pub fn quoted(&self, mut binder: Binder, table: &Table) -> Result<Vec<Expr>> {
-        binder.quoted_in_check(&crate::parse::expression(&self.text)?, table)
+    /// The same condition as PostgreSQL would bind it again, once the table's columns at these positions have other types.
+    pub fn before_retyping(&self, mut binder: Binder, table: &Table, retyped: &[usize]) -> Result<CheckText> {
+        Ok(CheckText { text: binder.with_implicit_casts(&self.text, table, retyped)?, ..self.clone() })
     }
 
     /// The same condition with each column under the name that is given for it, and without the table's name.

@@ -54,7 +54,7 @@ pub use parse::{
 pub use query::{FEEDS_NOTHING, Field, Query, feeding_nothing};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use rights::{Annotate, Granted, MembershipChange, Object, PUBLIC, Privilege, PrivilegeChange};
-pub use scenario::{BoundChange, BoundMerge, Change, Edit, Effect, JoinedChange, Scenario};
+pub use scenario::{BoundChange, BoundMerge, BoundWrite, Change, Edit, Effect, JoinedChange, Returned, Scenario};
 pub use statement::{
     AlterCapture, Attribution, CloneCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario,
     CreateTable, CreateView, CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind,

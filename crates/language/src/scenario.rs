@@ -7,7 +7,7 @@ pub use algebra::Edit;
 use algebra::Plan;
 use exact::{Column, Value, ZoneRules};
 
-use crate::Action;
+use crate::{Action, Field, Query};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Scenario {
@@ -41,14 +41,14 @@ impl Change {
 }
 
 /// An `UPDATE`, a `DELETE` or an `INSERT`, checked.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub enum BoundChange {
     Plain(Change),
     Joined(JoinedChange),
 }
 
-/// A change that has a subquery, a `FROM` or a `USING`.
-#[derive(Clone, Debug, PartialEq)]
+/// A change that has a subquery, a `FROM` or a `USING`, or that returns the rows which it edits.
+#[derive(Clone, Debug)]
 pub struct JoinedChange {
     pub table: String,
     pub effect: Effect,
@@ -59,6 +59,44 @@ pub struct JoinedChange {
     /// As [`Change::reads`].
     pub reads: Vec<usize>,
     pub position: u32,
+    /// The `RETURNING` of an `UPDATE` or a `DELETE`.
+    pub returned: Option<Returned>,
+}
+
+/// Values that are computed along with a row's change, from the same partner and the same subqueries.
+#[derive(Clone, Debug)]
+pub struct Returned {
+    pub fields: Vec<Field>,
+    /// Among those of [`JoinedChange::rows`].
+    pub columns: Vec<Column>,
+    pub has_subquery: bool,
+}
+
+/// A statement whose rows are to be stored, checked.
+pub enum BoundWrite {
+    Insert {
+        proposed: BoundChange,
+        /// Its `DO UPDATE`.
+        on_conflict: Option<BoundMerge>,
+        /// It reads the rows that have been stored, as [`crate::PROPOSED`].
+        returning: Option<Query>,
+    },
+    /// An `UPDATE` or a `DELETE`.
+    Edit(BoundChange),
+    Merge(BoundMerge),
+}
+
+impl BoundWrite {
+    /// Those of its `RETURNING`.
+    pub fn fields(&self) -> Option<&[Field]> {
+        match self {
+            BoundWrite::Insert { returning: Some(Query { fields, .. }), .. }
+            | BoundWrite::Edit(BoundChange::Joined(JoinedChange { returned: Some(Returned { fields, .. }), .. })) => {
+                Some(fields)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A `MERGE`, checked. All its plans read the tables as they are before it.

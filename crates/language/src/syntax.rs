@@ -97,6 +97,8 @@ pub struct Step {
 pub(crate) struct Tail {
     pub on_conflict: Option<Arc<OnConflict>>,
     pub returning: Vec<ast::SelectItem>,
+    /// Those of a `COPY (…) TO STDOUT` that stands around the change.
+    pub copied_as: Option<Arc<crate::CopyOptions>>,
 }
 
 /// `ON CONFLICT [target] DO NOTHING | DO UPDATE SET … [WHERE …]`
@@ -171,6 +173,7 @@ pub(crate) struct Merge {
 /// `WHEN [NOT] MATCHED [AND condition] THEN action`
 #[derive(Clone, Debug)]
 pub(crate) struct When {
+    pub position: u32,
     pub condition: Option<ast::Expr>,
     /// Absent for `DO NOTHING`. It has no tables or condition of its own.
     pub action: Option<Verb>,

@@ -1,6 +1,6 @@
 //! What `CREATE TABLE` declares.
 
-use exact::{Code, Column, Error, Result, Type, Value};
+use exact::{Code, Column, Dates, Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_COLUMNS, too_complex};
@@ -26,6 +26,10 @@ pub struct TableColumn {
     pub unrounded_default: Option<Value>,
     /// A date, a time or a text that is the default, as it was written and with its type then. Another type casts it anew.
     pub uncast_default: Option<(Value, Type)>,
+    /// A default that computes with instants, as it was written and with the settings that its literals are read under.
+    /// [`TableColumn::default_under`] computes it in each writer's time zone.
+    #[serde(default)]
+    pub zoned_default: Option<(String, Dates)>,
 }
 
 impl Table {
@@ -86,6 +90,7 @@ impl TableColumn {
             default: Value::Null,
             unrounded_default: None,
             uncast_default: None,
+            zoned_default: None,
         }
     }
 }

@@ -266,7 +266,7 @@ impl Step {
         merge.matched.iter().chain(&merge.unmatched).filter_map(|when| when.action.as_ref()).map(of).collect()
     }
 
-    /// Whether it is a `MERGE`, which [`crate::Binder::merge`] binds.
+    /// Whether it is a `MERGE`.
     pub fn is_merge(&self) -> bool {
         matches!(self.verb, Verb::Merge(_))
     }
@@ -279,6 +279,11 @@ impl Step {
     /// Whether it has `RETURNING`.
     pub fn returns_rows(&self) -> bool {
         !self.tail.returning.is_empty()
+    }
+
+    /// How those rows are sent, if it stands in a `COPY (…) TO STDOUT`.
+    pub fn copied_as(&self) -> Option<&crate::CopyOptions> {
+        self.tail.copied_as.as_deref()
     }
 
     /// Whether it is an `INSERT`.

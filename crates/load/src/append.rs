@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use algebra::Distribution;
 use cluster::{Place, WriteId};
+use constraints::Draft;
 use dataflow::Batches;
-use exact::{Expr, Result, Type};
+use exact::{Dates, Expr, Result, Type};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use statement::Call;
@@ -58,6 +59,14 @@ impl Load {
     pub fn under(&self, rules: Rules) -> Load {
         let target = Target { rules, remarks: SharedRemarks::default(), ..Target::clone(&self.target) };
         Load { target: Arc::new(target), ..self.clone() }
+    }
+
+    /// The same with the defaults that a writer with these settings gets.
+    pub fn with_defaults_under(mut self, dates: Dates) -> Result<Load> {
+        for column in &mut Arc::make_mut(&mut self.target).table.columns {
+            column.default = column.default_under(dates)?;
+        }
+        Ok(self)
     }
 
     /// The same for one attempt at some of its input.
@@ -116,12 +125,22 @@ impl Load {
     }
 }
 
-/// Adds the files to the table, as the statement's transaction sees it. Gives the count of rows.
-pub(crate) fn append(call: &Call, table: &Entry, new: NewFiles) -> u64 {
-    let rows = new.summary.rows;
-    if rows > 0 {
-        call.transaction.put(table.appended(&new), new.staged);
-    }
-    metrics::counter!("whatif_loaded_rows_total").increment(rows);
+/// Adds the files to a table's next version. Gives the count of rows.
+pub(crate) fn append(draft: &mut Draft, new: NewFiles) -> u64 {
+    let rows = count_loaded(&new);
+    draft.add(new);
     rows
+}
+
+/// The same for a statement that writes nothing else.
+pub(crate) async fn append_alone(call: &Call, table: &Entry, new: NewFiles) -> Result<u64> {
+    let mut draft = Draft::of(table);
+    let rows = append(&mut draft, new);
+    draft.check(call).await.map(|()| rows)
+}
+
+/// Tells the metrics of the files' rows, and gives their count.
+pub(crate) fn count_loaded(new: &NewFiles) -> u64 {
+    metrics::counter!("whatif_loaded_rows_total").increment(new.summary.rows);
+    new.summary.rows
 }

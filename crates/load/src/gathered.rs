@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use constraints::CheckedRows;
 use exact::{Error, Result, Value};
 use parking_lot::Mutex;
 use statement::Call;
@@ -26,36 +27,36 @@ pub struct Gathered(Arc<Mutex<Waiting>>);
 #[derive(Default)]
 struct Waiting {
     /// For each table to which the run has written. So the transaction has changes whenever rows wait.
-    rows: BTreeMap<String, Vec<Vec<Value>>>,
+    rows: BTreeMap<String, CheckedRows>,
     bytes: usize,
 }
 
 impl Gathered {
     /// Takes whole rows of a table.
-    pub(crate) async fn add(&self, call: &Call, loader: &Loader, table: &Entry, rows: Vec<Vec<Value>>) -> Result<()> {
-        if rows.is_empty() {
+    pub(crate) async fn add(&self, call: &Call, loader: &Loader, table: &Entry, rows: CheckedRows) -> Result<()> {
+        if rows.rows().is_empty() {
             return Ok(());
         }
         let is_due = {
             let mut waiting = self.0.lock();
             let is_first = !waiting.rows.contains_key(&table.table.name);
-            waiting.bytes += rows.iter().flatten().map(size_bytes).sum::<usize>();
+            waiting.bytes += rows.rows().iter().flatten().map(size_bytes).sum::<usize>();
             let own = waiting.rows.entry(table.table.name.clone()).or_default();
             own.extend(rows);
             let is_costly = table.constraints().is_some_and(|it| it.enforced().next().is_some());
-            is_first || (is_costly && own.len() > CONSTRAINED_ROWS_MAX) || waiting.bytes > GATHERED_BYTES_MAX
+            is_first || (is_costly && own.rows().len() > CONSTRAINED_ROWS_MAX) || waiting.bytes > GATHERED_BYTES_MAX
         };
         if is_due { self.write(call, loader).await } else { Ok(()) }
     }
 
     /// Those that wait for this table.
     pub(crate) fn waiting(&self, table: &str) -> Vec<Vec<Value>> {
-        self.0.lock().rows.get(table).cloned().unwrap_or_default()
+        self.0.lock().rows.get(table).map(|own| own.rows().to_vec()).unwrap_or_default()
     }
 
     /// Whether any wait for this table.
     fn has_rows_for(&self, table: &str) -> bool {
-        self.0.lock().rows.get(table).is_some_and(|rows| !rows.is_empty())
+        self.0.lock().rows.get(table).is_some_and(|own| !own.rows().is_empty())
     }
 
     /// Whether a run is under way.
@@ -77,12 +78,12 @@ impl Gathered {
         let taken: Vec<_> = {
             let mut waiting = self.0.lock();
             waiting.bytes = 0;
-            let tables = waiting.rows.iter_mut().filter(|(_, rows)| !rows.is_empty());
+            let tables = waiting.rows.iter_mut().filter(|(_, rows)| !rows.rows().is_empty());
             tables.map(|(name, rows)| (name.clone(), std::mem::take(rows))).collect()
         };
         for (name, rows) in taken {
             let table = call.transaction.find(&name).await?.ok_or_else(|| Error::internal("rows wait for no table"))?;
-            write_rows(call, loader, &table.entry, &rows).await?;
+            write_rows(call, loader, &table.entry, rows).await?;
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! A query's rows, on their way into a table without passing through one node.
 
 use algebra::{Distribution, Fresh, Plan};
+use constraints::Draft;
 use dataflow::{Inputs, statistics};
 use exact::{Expr, Result, Type};
 use fallback::Fallback;
@@ -17,10 +18,11 @@ use crate::{exchange, shared};
 pub async fn insert_in_shards(
     call: &Call,
     loader: &Loader,
-    table: &Entry,
+    draft: &mut Draft,
     plan: &Plan,
     inputs: Inputs,
 ) -> Result<Option<u64>> {
+    let table = &*draft.table();
     let reads_shards = inputs.values().any(|input| input.relation().is_some_and(|it| !it.is_replicated()));
     // Only this node can hold a temporary table to its allowance.
     let is_for_shards = !table.relations[0].is_replicated() && !language::is_temporary(&table.table.name);
@@ -31,7 +33,7 @@ pub async fn insert_in_shards(
     match call.dataflow.as_a_whole(|| stage(call, loader, table, stored.clone(), inputs.clone())).await {
         // It may be that of a subquery which no row asks for.
         Err(error) if plan.has_failing_subquery() && Fallback::Gates.follows(&error) => Ok(None),
-        loaded => Ok(loaded?.map(|loaded| append(call, table, loaded.files))),
+        loaded => Ok(loaded?.map(|loaded| append(draft, loaded.files))),
     }
 }
 

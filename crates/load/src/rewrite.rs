@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use algebra::{Plan, Source, Thresholds};
 use cluster::Shard;
+use constraints::{Draft, Made};
 use dataflow::{Batches, Executor, Input, Inputs, Priority, statistics};
 use edits::Edits;
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value};
@@ -17,7 +18,7 @@ use futures::TryStreamExt;
 use language::{Edit, Table};
 use serde::{Deserialize, Serialize};
 use statement::Call;
-use tables::{ColumnBounds, Entry, File, FileNumber, NewFiles, NumberedFile, Places, Relation};
+use tables::{ColumnBounds, Entry, File, FileNumber, NewFiles, NumberedFile, Places, Relation, Replacement};
 
 use crate::append::{Load, append};
 use crate::loader::Loader;
@@ -31,17 +32,45 @@ const FEW_ROWS: u64 = 1000;
 const ROWS_A_MASKED_ROW_MIN: u64 = 3;
 
 /// Carries out an `UPDATE` or a `DELETE`. Gives the count of rows that it changed.
-pub async fn edit(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> Result<u64> {
+pub async fn edit(call: &Call, loader: &Loader, draft: &mut Draft, edit: Edit) -> Result<u64> {
+    let table = draft.table();
+    Ok(rewrite(call, loader, &table, &edit).await?.add_to(draft, Made::Kept(edit)))
+}
+
+/// What an edit does to a table's files.
+#[derive(Default)]
+struct Rewrite {
+    changed_rows: u64,
+    replacements: Vec<Replacement>,
+    new: NewFiles,
+}
+
+impl Rewrite {
+    /// Gives the count of rows that are changed.
+    fn add_to(self, draft: &mut Draft, made: Made) -> u64 {
+        if self.changed_rows > 0 {
+            draft.edit(made, self.replacements, self.new);
+        }
+        self.changed_rows
+    }
+}
+
+fn condition_of(edit: &Edit) -> &Expr {
     let (Edit::Update { condition, .. } | Edit::Delete { condition }) = edit else {
         unreachable!("an INSERT changes no row")
     };
+    condition
+}
+
+async fn rewrite(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> Result<Rewrite> {
+    let condition = condition_of(edit);
     let places = places_of(call, table, condition).await?;
     let counts = match &places {
         Some(places) => places.0.iter().map(|(number, rows)| (*number, rows.len())).collect(),
         None => count_by_file(call, table, condition).await?,
     };
     if counts.is_empty() {
-        return Ok(0);
+        return Ok(Rewrite::default());
     }
     let shards = counts.keys().map(|number| number.shard()).collect();
     let question = WithNumbers(counts.keys().copied().collect());
@@ -65,28 +94,32 @@ pub async fn edit(call: &Call, loader: &Loader, table: &Entry, edit: &Edit) -> R
         let rows = run(call, plan, &table.table, table.relations[0].with_files(reread)).await?;
         new = stage(call, loader, table, rows).await?;
     }
-    call.transaction.put(table.masked(replacements, &new), new.staged);
-    Ok(counts.values().sum())
+    Ok(Rewrite { changed_rows: counts.values().sum(), replacements, new })
 }
 
-/// As [`edit`], but the rows that an `UPDATE` changes leave the table. What becomes of them is added to `withheld`.
-pub async fn edit_withholding(
-    call: &Call,
-    loader: &Loader,
-    table: &Entry,
-    change: Edit,
-    withheld: &mut NewFiles,
-) -> Result<u64> {
-    let Edit::Update { set, condition } = change else { return edit(call, loader, table, &change).await };
-    let mut values = Vec::from_iter(row(&table.table).into_iter().map(|(_, column)| Expr::from(column)));
-    set.into_iter().for_each(|(position, value)| values[position] = value);
-    let plan = projection(scan(&table.table).filter(vec![condition.clone()]), values);
-    let rows = run(call, plan, &table.table, Relation::clone(&table.relations[0])).await?;
-    let new = stage(call, loader, table, rows).await?;
-    let removed = edit(call, loader, table, &Edit::Delete { condition }).await?;
-    assert_eq!(removed, new.summary.rows, "each row that leaves has a successor");
-    withheld.append(new);
+/// As [`edit`], for one of a statement's many edits, which can be `made` again. The rows that an `UPDATE` changes leave the table,
+/// and come back as added ones, so that no later edit meets them.
+pub async fn edit_withholding(call: &Call, loader: &Loader, draft: &mut Draft, edit: Edit, made: Made) -> Result<u64> {
+    let (table, mut successors) = (draft.table(), None);
+    if let Edit::Update { set, .. } = &edit {
+        let mut values = Vec::from_iter(row(&table.table).into_iter().map(|(_, column)| Expr::from(column)));
+        set.iter().for_each(|(position, value)| values[*position] = value.clone());
+        successors = Some(stage(call, loader, &table, changed_rows(call, &table, &edit, values).await?).await?);
+    }
+    let removal = Edit::Delete { condition: condition_of(&edit).clone() };
+    drop(edit);
+    let removed = rewrite(call, loader, &table, &removal).await?.add_to(draft, made);
+    if let Some(successors) = successors {
+        assert_eq!(removed, successors.summary.rows, "each row that leaves has a successor");
+        draft.add(successors);
+    }
     Ok(removed)
+}
+
+/// These functions of a stored row, for each row of this version that the edit changes.
+pub async fn changed_rows(call: &Call, table: &Entry, edit: &Edit, values: Vec<Expr>) -> Result<Batches> {
+    let plan = projection(scan(&table.table).filter(conjuncts_of(condition_of(edit))?), values);
+    run(call, plan, &table.table, Relation::clone(&table.relations[0])).await
 }
 
 /// Whether a file with its mask is better kept than written again.
@@ -129,8 +162,9 @@ impl Question for WithNumbers {
 }
 
 /// Adds whole rows to a table. Gives their count.
-pub async fn insert_rows(call: &Call, loader: &Loader, table: &Entry, rows: Batches) -> Result<u64> {
-    Ok(append(call, table, stage(call, loader, table, rows).await?))
+pub async fn insert_rows(call: &Call, loader: &Loader, draft: &mut Draft, rows: Batches) -> Result<u64> {
+    let table = draft.table();
+    Ok(append(draft, stage(call, loader, &table, rows).await?))
 }
 
 /// Fills `new`, which is the next version of `old` and still empty, with these values for each row of `old`.
@@ -200,6 +234,12 @@ fn meeting(table: &Entry, condition: &Expr) -> Result<Plan> {
     let [file, place] = [width, width + 1].map(|id| Column { id: id as u32, ty: Type::Int8 });
     let mut columns = row(&table.table);
     columns.extend([(width, file), (width + 1, place)]);
+    let rows = Plan::Scan { source: Source::Named(table.table.name.clone()), columns };
+    Ok(rows.filter(conjuncts_of(condition)?).keep(vec![file, place]))
+}
+
+/// An edit's condition, as a filter's.
+fn conjuncts_of(condition: &Expr) -> Result<Vec<Expr>> {
     let mut conjuncts = match condition {
         Expr::Call { function: Function::And, args, .. } => args.clone(),
         other => vec![other.clone()],
@@ -209,9 +249,7 @@ fn meeting(table: &Entry, condition: &Expr) -> Result<Plan> {
         let in_turn = Expr::all(conjuncts.split_off(first));
         conjuncts.push(Expr::call(Function::Coalesce, vec![in_turn, false.into()])?);
     }
-    Ok(Plan::Scan { source: Source::Named(table.table.name.clone()), columns }
-        .filter(conjuncts)
-        .keep(vec![file, place]))
+    Ok(conjuncts)
 }
 
 /// Where the rows are that meet the condition, unless they are many.

@@ -1,14 +1,14 @@
 //! `INSERT` and `COPY … FROM`.
 
-use constraints::Touch;
+use constraints::CheckedRows;
 use dataflow::{Priority, batch_of};
-use exact::{Error, Result, Value};
+use exact::{Error, Result};
 use futures::{StreamExt, stream};
 use language::{CopyFrom, Format, Insert};
 use statement::{Call, Scope};
 use tables::{Entry, Kind};
 
-use crate::append::{Load, append};
+use crate::append::{Load, append_alone, count_loaded};
 use crate::delimited;
 use crate::loader::Loader;
 use crate::shared;
@@ -31,22 +31,23 @@ pub async fn insert(call: &Call, loader: &Loader, scope: &Scope, insert: &Insert
     let rows = call.binder(scope).insert(insert)?;
     let count = rows.len() as u64;
     let waiting = |table: &str| loader.gathered.as_ref().map(|gathered| gathered.waiting(table)).unwrap_or_default();
-    constraints::check_insert(call, &found.entry, &rows, &waiting).await?;
+    let rows = CheckedRows::of(call, &found.entry, rows, &waiting).await?;
     match &loader.gathered {
         Some(gathered) => gathered.add(call, loader, &found.entry, rows).await?,
-        None => write_rows(call, loader, &found.entry, &rows).await?,
+        None => write_rows(call, loader, &found.entry, rows).await?,
     }
     Ok(count)
 }
 
 /// Adds whole rows to the table, as the call's transaction sees it.
-pub(crate) async fn write_rows(call: &Call, loader: &Loader, table: &Entry, rows: &[Vec<Value>]) -> Result<()> {
-    let batch = batch_of(&table.relations[0].types, rows);
+pub(crate) async fn write_rows(call: &Call, loader: &Loader, table: &Entry, rows: CheckedRows) -> Result<()> {
+    let batch = batch_of(&table.relations[0].types, rows.rows());
     let priority = if batch.rows <= INTERACTIVE_INSERT_ROWS { Priority::Interactive } else { Priority::Bulk };
     let load = Load::begin(call, table, table.table.positions(&[])?).await?;
     let absorbing = load.absorb(loader.clone(), stream::iter([Ok(batch)]).boxed(), None);
     let loaded = loader.dataflow.node.pools.of(priority).spawn(absorbing).await?;
-    append(call, table, loaded);
+    count_loaded(&loaded);
+    rows.store(call, table, loaded);
     Ok(())
 }
 
@@ -67,10 +68,10 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
         keeps_values: copy.infers(),
     };
     if call.is_autocommit && found.entry.constraints().is_none_or(|it| it.parents().next().is_none()) {
-        call.transaction.narrow_to(&[&copy.table.text]);
+        call.transaction.narrow_to_names_looked_up();
     }
     let permit = loader.loads.statements.permit().await?;
-    let load = Load::begin(call, &found.entry, positions).await?.under(rules);
+    let load = Load::begin(call, &found.entry, positions).await?.under(rules).with_defaults_under(call.dates)?;
     delimited::check(options, &load.target)?;
     let Some(path) = &copy.path else {
         return Ok(Copying::FromClient(Box::new(CopyIn::start(
@@ -84,6 +85,5 @@ pub async fn copy(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) 
     };
     let (loaded, table) = shared::stage(call, loader, load, path, copy, &found.entry).await?;
     loaded.remarks.tell(call);
-    let rows = append(call, &table, loaded.files);
-    constraints::check_written(call, &found.entry, Touch::Inserts).await.map(|()| Copying::Done(rows))
+    append_alone(call, &table, loaded.files).await.map(Copying::Done)
 }

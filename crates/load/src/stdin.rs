@@ -12,7 +12,7 @@ use tables::{Entry, NewFiles};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
-use crate::append::{Load, append};
+use crate::append::{Load, append_alone};
 use crate::commit::commit;
 use crate::delimited;
 use crate::loader::Loader;
@@ -102,8 +102,7 @@ impl CopyIn {
                 None => absorbing.await?,
             };
             remarks.take().tell(&call);
-            let rows = append(&call, &table, loaded);
-            constraints::check_written(&call, &table, constraints::Touch::Inserts).await?;
+            let rows = append_alone(&call, &table, loaded).await?;
             if call.is_autocommit {
                 commit(&call, &loader).await?;
             }

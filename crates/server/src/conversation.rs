@@ -9,10 +9,11 @@ use std::time::Duration;
 use cluster::Cluster;
 use exact::{Code, Error, Result, Type};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use language::{Argument, Command, Statement};
 use pg_catalog::{Mention, PgType};
 use scheduler::Account;
-use session::{Description, Moment, Notices, Outcome, Session};
+use session::{BlockStatus, Description, Executed, Moment, Notices, Outcome, Recipient, Role, Session};
 use tokio::net::TcpStream;
 
 use crate::audit::{Entry, Label};
@@ -69,6 +70,27 @@ pub struct Described {
     /// These two are empty but for a query on `pg_catalog`, which has types that the engine lacks.
     pub parameter_types: Vec<Option<PgType>>,
     pub column_types: Vec<PgType>,
+}
+
+/// A recipient that gets no row before the log has all that its statement has named.
+struct Recorded<'a, R> {
+    recipient: &'a R,
+    entry: &'a Entry,
+    statement: &'a Statement,
+    role: Role,
+}
+
+impl<R: Recipient> Recipient for Recorded<'_, R> {
+    type Reply = R::Reply;
+
+    fn prepare(&self, outcome: Outcome) -> BoxFuture<'_, Result<R::Reply>> {
+        Box::pin(async move {
+            if outcome.has_rows() {
+                self.entry.await_record(self.statement, self.role).await?;
+            }
+            self.recipient.prepare(outcome).await
+        })
+    }
 }
 
 impl Conversation {
@@ -162,6 +184,9 @@ impl Conversation {
     pub async fn end_implicit_block(&mut self) -> Result<()> {
         if !self.session.is_in_implicit_block() {
             return Ok(());
+        } else if self.session.block_status() == BlockStatus::Idle {
+            // The last statement has committed by itself, so nothing may fail any more.
+            return self.session.end_implicit_block().await;
         }
         let entry = self.session.has_changes().then(|| Entry::implicit_commit(self.label()));
         let ended = match self.check_may_go_on().await {
@@ -228,46 +253,58 @@ impl Conversation {
     }
 
     /// Runs a statement, within its entry's [`cover`](Entry::cover). Also gives its [`Described::column_types`].
-    pub async fn execute(
+    pub async fn execute<R: Recipient>(
         &mut self,
+        recipient: &R,
         entry: &Entry,
         statement: &Statement,
         arguments: &[Argument],
         notices: &Notices,
-    ) -> Result<(Outcome, Vec<PgType>)> {
+    ) -> Result<(Executed<R::Reply>, Vec<PgType>)> {
         self.admit(entry, statement).await?;
-        let (outcome, column_types) = if pg_catalog::mention(statement) == Mention::None {
-            (self.dispatch(statement, arguments, notices).await?, vec![])
+        let role = self.session.user().role;
+        let (executed, column_types) = if pg_catalog::mention(statement) == Mention::None {
+            (
+                self.dispatch(&Recorded { recipient, entry, statement, role }, statement, arguments, notices).await?,
+                vec![],
+            )
         } else {
             let server = self.server.clone();
-            Box::pin(self.inquiry(&server, statement, arguments.to_vec()).run(&mut self.session, notices)).await?
+            let inquiry = self.inquiry(&server, statement, arguments.to_vec());
+            let (outcome, column_types) = Box::pin(inquiry.run(&mut self.session, notices)).await?;
+            (Executed::Open(outcome), column_types)
         };
-        // What gives rows has written nothing, unless by `RETURNING`, so it may still be refused.
-        if matches!(outcome, Outcome::Rows(_) | Outcome::CopyOut(_)) && !matches!(statement.command, Command::Change(_))
-        {
-            entry.await_record(statement, self.session.user().role).await?;
+        if matches!(&executed, Executed::Open(outcome) if outcome.has_rows()) {
+            entry.await_record(statement, role).await?;
         }
-        Ok((outcome, column_types))
+        Ok((executed, column_types))
     }
 
-    async fn dispatch(&mut self, statement: &Statement, arguments: &[Argument], notices: &Notices) -> Result<Outcome> {
-        if let Command::User(change) = &statement.command {
+    async fn dispatch<R: Recipient>(
+        &mut self,
+        recipient: &R,
+        statement: &Statement,
+        arguments: &[Argument],
+        notices: &Notices,
+    ) -> Result<Executed<R::Reply>> {
+        let tag = if let Command::User(change) = &statement.command {
             let actor = self.begin_to_change_a_user(statement).await?;
             users::change(&self.cluster(), &actor, change).boxed().await?;
-            self.has_changed_a_user = true;
-            Ok(Outcome::Done(users::tag(change.action).to_owned()))
+            users::tag(change.action)
         } else if let Command::Membership(change) = &statement.command {
             let actor = self.begin_to_change_a_user(statement).await?;
             memberships::change(&self.cluster(), &actor, change).boxed().await?;
-            self.has_changed_a_user = true;
-            Ok(Outcome::Done(if change.is_revoke { "REVOKE ROLE" } else { "GRANT ROLE" }.to_owned()))
+            if change.is_revoke { "REVOKE ROLE" } else { "GRANT ROLE" }
         } else {
-            match self.session.execute(statement, arguments, notices).await {
+            return match self.session.execute_for(recipient, statement, arguments, notices).await {
                 // The node may have learnt of the loss only in the course of the statement.
                 Err(error) if error.code == Code::UNREACHABLE => self.check_may_go_on().await.and(Err(error)),
-                outcome => outcome.map_err(pg_catalog::blame),
-            }
-        }
+                executed => executed.map_err(pg_catalog::blame),
+            };
+        };
+        self.has_changed_a_user = true;
+        let reply = recipient.prepare(Outcome::Done(tag.to_owned())).await;
+        reply.map(Executed::Committed).map_err(session::after_commit)
     }
 
     async fn begin_to_change_a_user(&mut self, statement: &Statement) -> Result<Actor> {

@@ -4,22 +4,24 @@
 
 use algebra::Plan;
 use capture::ask;
-use constraints::{Touch, check_edit, check_restricted, check_written};
+use constraints::Draft;
 use dataflow::{Batches, Input};
-use edits::Divisible;
-use exact::{Column, Error, Expr, Result, Value};
+use edits::{Divisible, Inlined};
+use exact::{Column, Expr, Result, Type, Value};
 use fallback::Fallback;
 use futures::{StreamExt, TryStreamExt};
 use language::{
-    BoundChange, BoundMerge, Change, CreateTableAs, Edit, Effect, JoinedChange, PROPOSED, Query, Step, Table, WhatIf,
+    BoundChange, BoundMerge, BoundWrite, Change, CreateTableAs, Edit, Effect, JoinedChange, PROPOSED, Step, Table,
+    WhatIf,
 };
 use load::Loader;
 use statement::{Call, Rows, Scope};
-use tables::{Entry, Kind};
+use tables::Kind;
 use term_executor::Batch;
 
-use crate::lots::{change_in_lots, latest};
+use crate::lots::change_in_lots;
 use crate::outcome::Outcome;
+use crate::returned::Returned;
 use crate::{definition, query, upsert};
 
 pub(crate) async fn change(
@@ -31,99 +33,100 @@ pub(crate) async fn change(
 ) -> Result<Outcome> {
     let table = &scope.get(Kind::Table, &step.target)?.entry;
     let reads_stored_rows = !step.is_insert() || step.conflict_target().is_some();
-    let tables = Tables { call, scope, what_if, being_changed: reads_stored_rows.then_some(&step.target.text) };
-    if step.is_merge() {
-        let bound = call.bind(scope, |mut binder| binder.merge(step, &table.table))?;
-        let rows = Box::pin(merge(loader, &tables, table, bound)).await?;
-        return Ok(Outcome::Done(format!("MERGE {rows}")));
-    }
-    let bound = call.bind(scope, |mut binder| binder.change(step, &table.table))?;
-    let returning = call.bind(scope, |mut binder| binder.returning(step, &table.table))?;
-    // It is computed apart from the change, so it must be sure to agree with it.
-    if !step.is_insert() && returning.as_ref().is_some_and(|query| !algebra::is_steady(&query.plan)) {
-        return Err(Error::unsupported("RETURNING beside a subquery whose value depends on the order of its rows")
-            .with_hint("Sum numerics in the place of floats, or read the rows with a SELECT afterwards."));
-    }
-    let (mut stored, tag) = (vec![], tag_of(&bound));
-    let count = match step.is_insert() && (returning.is_some() || step.conflict_target().is_some()) {
-        true => {
-            stored = Box::pin(upsert::insert(&tables, loader, step, table, bound)).await?;
+    let tables = &Tables { call, scope, what_if, being_changed: reads_stored_rows.then_some(&step.target.text) };
+    // As in PostgreSQL, a key that is not there is the last mistake to be told.
+    let keys = step.conflict_target().map_or(Ok(vec![]), |target| upsert::keys_named_by(target, table));
+    let key = keys.iter().flatten().next().cloned().unwrap_or_default();
+    let bound = call.bind(scope, |mut binder| binder.write(step, &table.table, &key))?;
+    let (fields, tag) = (bound.fields().map(<[_]>::to_vec), tag_of(&bound));
+    let (mut draft, mut returned) = (Draft::of(table), Returned::new(call));
+    let count = match bound {
+        BoundWrite::Merge(bound) => Box::pin(merge(loader, tables, &mut draft, bound)).await?,
+        BoundWrite::Edit(bound) => Box::pin(edit(loader, tables, &mut draft, bound, &mut returned)).await?,
+        BoundWrite::Insert { proposed: BoundChange::Joined(joined), returning: None, .. }
+            if step.conflict_target().is_none() =>
+        {
+            Box::pin(tables.insert(loader, &mut draft, joined.rows)).await?
+        }
+        BoundWrite::Insert { proposed, on_conflict, returning } => {
+            let stored = Box::pin(upsert::insert(tables, loader, &mut draft, proposed, &keys?, on_conflict)).await?;
+            if let Some(query) = returning {
+                let scope = &tables.scope_with_proposed(&table.table, &stored);
+                returned.gather(Box::pin(Tables { scope, ..*tables }.run(query.plan))).await?;
+            }
             stored.len() as u64
         }
-        false => Box::pin(carry_out(loader, &tables, table, bound)).await?,
     };
-    let Some(Query { plan, fields }) = returning else { return Ok(Outcome::Done(format!("{tag} {count}"))) };
-    // The scope still has the versions that the statement began with. An error here must undo it, so no row is sent before all are there.
-    let rows = Box::pin(tables.rows_over_proposed(plan, &table.table, &stored)).await?;
-    if rows.len() as u64 != count {
-        return Err(Error::unsupported("RETURNING for a row that has several partners in FROM or USING")
-            .with_hint("Nothing was changed. Test for the partners with EXISTS, or leave one for each row."));
+    Box::pin(draft.check(call)).await?;
+    let Some(fields) = fields else { return Ok(Outcome::Done(format!("{tag} {count}"))) };
+    let rows = Rows { fields, batches: returned.into_batches(count)?, tag: Some(tag) };
+    match step.copied_as() {
+        Some(options) => query::copy_out(rows, options, call.dates).map(Outcome::CopyOut),
+        None => Ok(Outcome::Rows(rows)),
     }
-    Ok(Outcome::Rows(Rows { tag: Some(tag), ..Rows::of_values(fields, &rows) }))
 }
 
 /// What the command tag has before the count of rows.
-fn tag_of(change: &BoundChange) -> &'static str {
-    match change {
-        BoundChange::Plain(Change { edit: Edit::Insert { .. }, .. })
-        | BoundChange::Joined(JoinedChange { effect: Effect::Insert, .. }) => "INSERT 0",
-        BoundChange::Plain(Change { edit: Edit::Delete { .. }, .. })
-        | BoundChange::Joined(JoinedChange { effect: Effect::Delete, .. }) => "DELETE",
-        _ => "UPDATE",
+fn tag_of(write: &BoundWrite) -> &'static str {
+    match write {
+        BoundWrite::Insert { .. } => "INSERT 0",
+        BoundWrite::Merge(_) => "MERGE",
+        BoundWrite::Edit(
+            BoundChange::Plain(Change { edit: Edit::Delete { .. }, .. })
+            | BoundChange::Joined(JoinedChange { effect: Effect::Delete, .. }),
+        ) => "DELETE",
+        BoundWrite::Edit(_) => "UPDATE",
     }
 }
 
-/// Gives the count of rows.
-async fn carry_out(loader: &Loader, tables: &Tables<'_>, table: &Entry, bound: BoundChange) -> Result<u64> {
-    let call = tables.call;
-    let edit = match bound {
-        BoundChange::Plain(change) => change.edit,
-        BoundChange::Joined(joined) if joined.effect == Effect::Insert => {
-            let rows = tables.insert(loader, table, joined.rows).await?;
-            return check_written(call, table, Touch::Inserts).await.map(|()| rows);
-        }
-        BoundChange::Joined(joined) => match edits::inline(joined.clone(), tables).await {
+/// An `UPDATE` or a `DELETE`. Gives the count of rows.
+async fn edit(
+    loader: &Loader,
+    tables: &Tables<'_>,
+    draft: &mut Draft,
+    bound: BoundChange,
+    returned: &mut Returned,
+) -> Result<u64> {
+    let inlined = match bound {
+        BoundChange::Plain(change) => Inlined::from(change.edit),
+        BoundChange::Joined(joined) => match edits::inlined(&joined, tables).await {
             Err(error) if Fallback::InLots.follows(&error) => {
-                let (_, rows) = tables.change_in_lots(loader, table, Divisible::of_change(&joined)).await?;
-                return check_written(call, table, Touch::Anything).await.map(|()| rows);
+                return Ok(tables.change_in_lots(loader, draft, Divisible::of_change(joined), returned).await?.1);
             }
-            change => change?.edit,
+            inlined => inlined?,
         },
     };
-    let rows = load::edit(call, loader, table, &edit).await?;
-    if rows > 0 {
-        check_edit(call, table, &edit).await?;
-    }
-    Ok(rows)
+    let before = draft.table();
+    let edit = returned.gather_of_edit(tables.call, &before, inlined).await?;
+    load::edit(tables.call, loader, draft, edit).await
 }
 
-/// Each step writes to the version that the one before has left, and all read those that the statement began with. Gives the
-/// count of rows.
-async fn merge(loader: &Loader, tables: &Tables<'_>, before: &Entry, merge: BoundMerge) -> Result<u64> {
-    let (call, table, mut edits) = (tables.call, &before.table, vec![]);
-    let (pairs, mut rows) = match edits::Matched::of(&merge, table, tables).await {
-        Ok(matched) => {
-            let mut rows = 0;
-            for edit in &matched.edits {
-                rows += load::edit(call, loader, &*latest(call, &table.name).await?, edit).await?;
-            }
-            edits = matched.edits;
-            (matched.pairs, rows)
-        }
-        Err(error) if Fallback::InLots.follows(&error) => {
-            tables.change_in_lots(loader, before, Divisible::of_merge(&merge, table)?).await?
-        }
-        Err(error) => return Err(error),
+/// All of its plans read the versions that the statement began with. Gives the count of rows.
+async fn merge(loader: &Loader, tables: &Tables<'_>, draft: &mut Draft, mut merge: BoundMerge) -> Result<u64> {
+    let (call, before) = (tables.call, draft.table());
+    let matched = match edits::Matched::of(&merge, &before.table, tables).await {
+        Err(error) if Fallback::InLots.follows(&error) => None,
+        matched => Some(matched?),
     };
-    edits::check_changed_once(pairs, rows)?;
-    for inserted in merge.inserted {
-        rows += tables.insert(loader, &*latest(call, &table.name).await?, inserted).await?;
+    // No edit meets these rows. They come first since lots keep their memory until the draft is checked.
+    let mut inserted = 0;
+    for plan in std::mem::take(&mut merge.inserted) {
+        inserted += tables.insert(loader, draft, plan).await?;
     }
-    check_written(call, before, Touch::Anything).await?;
-    for edit in &edits {
-        check_restricted(call, before, edit).await?;
-    }
-    Ok(rows)
+    let (pairs, changed) = match matched {
+        Some(matched) => {
+            let mut changed = 0;
+            for inlined in matched.edits {
+                changed += load::edit(call, loader, draft, inlined.edit).await?;
+            }
+            (matched.pairs, changed)
+        }
+        None => {
+            let divisible = Divisible::of_merge(merge, before.table.clone())?;
+            tables.change_in_lots(loader, draft, divisible, &mut Returned::new(call)).await?
+        }
+    };
+    edits::check_changed_once(pairs, changed).map(|()| inserted + changed)
 }
 
 pub(crate) async fn create_table_as(
@@ -138,8 +141,9 @@ pub(crate) async fn create_table_as(
     let Some(table) = created.filter(|_| create.with_data) else { return Ok(Outcome::Done("CREATE TABLE AS".into())) };
     let tables = Tables { call, scope, what_if, being_changed: None };
     let plan = || Ok(call.bind(scope, |mut binder| binder.query(&create.select))?.plan);
-    if let Some(rows) = tables.insert_in_shards(loader, &table, plan).await? {
-        return Ok(Outcome::Done(format!("SELECT {rows}")));
+    let mut draft = Draft::of(&table);
+    if let Some(rows) = tables.insert_in_shards(loader, &mut draft, plan).await? {
+        return draft.check(call).await.map(|()| Outcome::Done(format!("SELECT {rows}")));
     }
     let cast = |(field, id): (&language::Field, u32)| {
         Expr::from(Column { id, ty: field.ty }).cast(table.table.columns[id as usize].ty)
@@ -151,7 +155,8 @@ pub(crate) async fn create_table_as(
         std::future::ready(columns.collect::<Result<_>>().map(|columns| Batch { rows: batch.rows, columns }))
     };
     let rows = query::rows(call, scope, what_if, &create.select, None).await?.batches.and_then(stored).boxed();
-    Ok(Outcome::Done(format!("SELECT {}", load::insert_rows(call, loader, &table, rows).await?)))
+    let rows = load::insert_rows(call, loader, &mut draft, rows).await?;
+    draft.check(call).await.map(|()| Outcome::Done(format!("SELECT {rows}")))
 }
 
 /// What a statement's subqueries read.
@@ -169,37 +174,48 @@ impl Tables<'_> {
         self.what_if.is_empty() && query::reads_only_tables(self.scope)
     }
 
-    /// The rows of a plan that may also read these whole rows of the table, as [`PROPOSED`].
-    pub async fn rows_over_proposed(&self, plan: Plan, table: &Table, rows: &[Vec<Value>]) -> Result<Vec<Vec<Value>>> {
-        let (mut scope, types) = (self.scope.clone(), Vec::from_iter(table.columns.iter().map(|column| column.ty)));
-        let proposed = Table { name: PROPOSED.into(), ..table.clone() };
+    /// With these whole rows of the table, each followed by its place, as [`PROPOSED`].
+    fn scope_with_proposed(&self, table: &Table, rows: &[Vec<Value>]) -> Scope {
+        let types = Vec::from_iter(table.columns.iter().map(|column| column.ty).chain([Type::Int8]));
+        let (mut scope, proposed) = (self.scope.clone(), Table { name: PROPOSED.into(), ..table.clone() });
         scope.views.insert(PROPOSED.into(), (proposed, Input::of_values(&types, rows)));
-        edits::few_rows(plan, &Tables { scope: &scope, ..*self }).await
+        scope
+    }
+
+    /// The rows of a plan that may also read those.
+    pub async fn rows_over_proposed(&self, plan: Plan, table: &Table, rows: &[Vec<Value>]) -> Result<Vec<Vec<Value>>> {
+        edits::few_rows(plan, &Tables { scope: &self.scope_with_proposed(table, rows), ..*self }).await
     }
 
     /// Adds the plan's rows to the table. Gives their count.
-    async fn insert(&self, loader: &Loader, table: &Entry, plan: Plan) -> Result<u64> {
-        match self.insert_in_shards(loader, table, || Ok(plan.clone())).await? {
+    async fn insert(&self, loader: &Loader, draft: &mut Draft, plan: Plan) -> Result<u64> {
+        match self.insert_in_shards(loader, draft, || Ok(plan.clone())).await? {
             Some(rows) => Ok(rows),
-            None => load::insert_rows(self.call, loader, table, self.run(plan).await?).await,
+            None => load::insert_rows(self.call, loader, draft, self.run(plan).await?).await,
         }
     }
 
     async fn insert_in_shards(
         &self,
         loader: &Loader,
-        table: &Entry,
+        draft: &mut Draft,
         plan: impl FnOnce() -> Result<Plan>,
     ) -> Result<Option<u64>> {
         if !self.are_plain() {
             return Ok(None);
         }
-        Box::pin(load::insert_in_shards(self.call, loader, table, &plan()?, self.scope.inputs())).await
+        Box::pin(load::insert_in_shards(self.call, loader, draft, &plan()?, self.scope.inputs())).await
     }
 
-    async fn change_in_lots(&self, loader: &Loader, table: &Entry, change: Divisible<'_>) -> Result<(u64, u64)> {
+    async fn change_in_lots(
+        &self,
+        loader: &Loader,
+        draft: &mut Draft,
+        change: Divisible,
+        returned: &mut Returned,
+    ) -> Result<(u64, u64)> {
         let rows = self.run(change.rows.clone()).await?;
-        Box::pin(change_in_lots(self.call, loader, table, &change, rows)).await
+        Box::pin(change_in_lots(self.call, loader, draft, change, rows, returned)).await
     }
 
     async fn run(&self, plan: Plan) -> Result<Batches> {

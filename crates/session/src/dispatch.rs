@@ -159,14 +159,10 @@ fn fields(binder: &mut Binder, scope: &Scope, what_if: &WhatIf, statement: &Stat
         Command::DescribeCapture(_) => Some(ask::describe::fields()),
         Command::CopyTo(copy) => binder.query(&copy.select).map(|_| None)?,
         Command::CreateTableAs(create) => binder.query(&create.select).map(|_| None)?,
-        Command::Change(step) if step.is_merge() => {
-            binder.merge(step, &scope.get(Kind::Table, &step.target)?.entry.table).map(|_| None)?
-        }
         Command::Change(step) => {
             let table = &scope.get(Kind::Table, &step.target)?.entry.table;
-            binder.change(step, table)?;
-            binder.update_on_conflict(step, table, &language::UniqueKey::default())?;
-            binder.returning(step, table)?.map(|query| query.fields)
+            let bound = binder.write(step, table, &language::UniqueKey::default())?;
+            bound.fields().filter(|_| step.copied_as().is_none()).map(<[Field]>::to_vec)
         }
         Command::Insert(insert) => binder.insert(insert).map(|_| None)?,
         _ => None,

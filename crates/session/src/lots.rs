@@ -3,15 +3,20 @@
 //! Those rows are read once, and held as vectors. Stored rows have no identity, so a later lot could take a row that an earlier one has changed for
 //! one of its own. The changed rows are therefore withheld from the table until the last lot is done.
 
+use std::sync::Arc;
+
 use capture::ask;
-use dataflow::Batches;
-use edits::Divisible;
+use constraints::{Draft, Made};
+use dataflow::{Batches, Held};
+use edits::{Divisible, Matched};
 use exact::{Code, Error, Result, Vector};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use load::Loader;
 use statement::Call;
-use tables::{Entry, NewFiles, shard_of};
+use tables::shard_of;
 use term_executor::Batch;
+
+use crate::returned::Returned;
 
 /// A lot's lookups are to take one in this many parts of what is left of the memory for results.
 const LOT_ONE_IN: usize = 2;
@@ -22,11 +27,12 @@ const LOTS_MAX: usize = 1000;
 pub(crate) async fn change_in_lots(
     call: &Call,
     loader: &Loader,
-    before: &Entry,
-    change: &Divisible<'_>,
+    draft: &mut Draft,
+    change: Divisible,
     mut rows: Batches,
+    returned: &mut Returned,
 ) -> Result<(u64, u64)> {
-    let (transit, table) = (&call.dataflow.node.transit, &before.table.name);
+    let transit = &call.dataflow.node.transit;
     // They are counted only once their source has let go of its own copy.
     let (mut batches, mut room_bytes) = (vec![], Some(transit.limit_bytes()));
     while let Some(left) = room_bytes
@@ -39,36 +45,35 @@ pub(crate) async fn change_in_lots(
     let room_bytes = room_bytes.ok_or_else(|| too_large(transit.limit_bytes()))?;
     let (mut held, bytes) = (transit.hold(), batches.iter().map(ask::bytes_as_values).sum::<usize>());
     batches.into_iter().try_for_each(|batch| held.push(batch))?;
-    let lots = (bytes * LOT_ONE_IN).div_ceil(room_bytes.max(1)).min(LOTS_MAX) as u32;
-    let (mut pairs, mut changed, mut withheld, key_width) = (0, 0, NewFiles::default(), change.key_width);
-    let rows_of = |lot| {
-        let own = stream::iter(held.batches().to_vec()).map(move |batch| Ok(part(&batch, key_width, lot, lots)));
-        ask::batch(call, own.boxed(), change.rows.columns())
-    };
-    for lot in 0..lots {
-        let matched = (change.edits_of)(rows_of(lot).await?);
+    let count = (bytes * LOT_ONE_IN).div_ceil(room_bytes.max(1)).min(LOTS_MAX) as u32;
+    let (lots, mut pairs, mut changed) = (Arc::new(Lots { call: call.clone(), change, held, count }), 0, 0);
+    for lot in 0..count {
+        let matched = lots.matched(lot).await?;
         pairs += matched.pairs;
-        for edit in matched.edits {
-            changed += load::edit_withholding(call, loader, &*latest(call, table).await?, edit, &mut withheld).await?;
-        }
-    }
-    if !withheld.files.is_empty() {
-        call.transaction.put(latest(call, table).await?.appended(&withheld), withheld.staged);
-    }
-    // The table may be its own child, so this waits for the last lot.
-    if constraints::is_restricted(call, before).await? {
-        for lot in 0..lots {
-            for edit in (change.edits_of)(rows_of(lot).await?).edits {
-                constraints::check_restricted(call, before, &edit).await?;
-            }
+        for (place, inlined) in matched.edits.into_iter().enumerate() {
+            let (lots, table) = (lots.clone(), draft.table());
+            let again = async move { Ok(lots.matched(lot).await?.edits.swap_remove(place).edit) };
+            let edit = returned.gather_of_edit(call, &table, inlined).await?;
+            changed += load::edit_withholding(call, loader, draft, edit, Made::Again(again.boxed())).await?;
         }
     }
     Ok((pairs, changed))
 }
 
-/// The version that the statement has made so far of a table that it changes.
-pub(crate) async fn latest(call: &Call, table: &str) -> Result<std::sync::Arc<Entry>> {
-    Ok(call.transaction.find(table).await?.expect("it was there").entry)
+/// A change with all of its rows.
+struct Lots {
+    call: Call,
+    change: Divisible,
+    held: Held,
+    count: u32,
+}
+
+impl Lots {
+    async fn matched(&self, lot: u32) -> Result<Matched> {
+        let (key_width, count) = (self.change.key_width, self.count);
+        let own = stream::iter(self.held.batches().to_vec()).map(move |batch| Ok(part(&batch, key_width, lot, count)));
+        Ok((self.change.edits_of)(ask::batch(&self.call, own.boxed(), self.change.rows.columns()).await?))
+    }
 }
 
 fn too_large(limit_bytes: usize) -> Error {

@@ -19,6 +19,13 @@ pub enum Outcome {
     CopyOut(CopyOut),
 }
 
+impl Outcome {
+    /// Whether it has rows for the client.
+    pub fn has_rows(&self) -> bool {
+        matches!(self, Outcome::Rows(_) | Outcome::CopyOut(_))
+    }
+}
+
 /// The command tag is `COPY` and the count of lines, less the header.
 pub struct CopyOut {
     pub columns: usize,

@@ -21,6 +21,7 @@ use crate::access::{Writes, attempts_max, check_read_only, target_of_rows};
 use crate::dispatch::{describe, run};
 use crate::names::Resolver;
 use crate::outcome::{Description, Outcome};
+use crate::reply::{self, Executed, Recipient};
 use crate::transaction::{BlockStatus, Ended, Left, State};
 
 /// After so many attempts of a statement that keeps conflicting, the others are asked to let it go first.
@@ -368,12 +369,13 @@ impl Session {
     }
 
     /// Runs a statement. Dropping the future, or the outcome, frees its work on every node.
-    pub async fn execute(
+    pub async fn execute_for<R: Recipient>(
         &mut self,
+        recipient: &R,
         statement: &Statement,
         arguments: &[Argument],
         notices: &Notices,
-    ) -> Result<Outcome> {
+    ) -> Result<Executed<R::Reply>> {
         self.admit(&statement.command)?;
         if self.moment.is_some() {
             Box::pin(self.check_names_as_bound(statement)).await?;
@@ -430,7 +432,7 @@ impl Session {
             }
             Command::Deallocate(Some(_)) => "DEALLOCATE",
             Command::Deallocate(None) => "DEALLOCATE ALL",
-            Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows),
+            Command::Show(name) => return self.show(name.as_deref()).map(Outcome::Rows).map(Executed::Open),
             command => {
                 let is_export = matches!(command, Command::CopyTo(copy) if copy.path.is_some());
                 let _writer = (is_export || Writes::of(command) != Writes::Nothing)
@@ -448,17 +450,14 @@ impl Session {
                 }
                 // Whatever was committed just now, on this statement's account, was the work of earlier ones.
                 call.interrupt.return_from_commit();
-                let outcome = call.interrupt.guard(self.run_in_transaction(call.clone(), statement)).await;
-                // A copy that awaits its data has written nothing yet.
-                let has_ended = outcome.as_ref().is_ok_and(|outcome| !matches!(outcome, Outcome::CopyIn(_)));
-                self.has_committed |= has_ended && call.is_autocommit && Writes::of(command) != Writes::Nothing;
-                self.has_committed |= has_ended && is_export;
+                let outcome = call.interrupt.guard(self.run_in_transaction(call.clone(), statement, recipient)).await;
+                self.has_committed |= matches!(outcome, Ok(Executed::Committed(_))) || (is_export && outcome.is_ok());
                 return outcome;
             }
         };
         // For the names of a statement that is described next. One that runs gets the error.
         _ = self.assume_role().await;
-        Ok(Outcome::Done(tag.into()))
+        Ok(Executed::Open(Outcome::Done(tag.into())))
     }
 
     /// Gives the command tag, as does the next.
@@ -485,7 +484,12 @@ impl Session {
 
     /// Runs a statement, and commits it unless it is part of a block. By itself it is tried again after a conflict: the
     /// client has seen nothing yet, so it can as well have come a moment later.
-    async fn run_in_transaction(&self, mut call: Call, statement: &Statement) -> Result<Outcome> {
+    async fn run_in_transaction<R: Recipient>(
+        &self,
+        mut call: Call,
+        statement: &Statement,
+        recipient: &R,
+    ) -> Result<Executed<R::Reply>> {
         let sees_waiting_rows = !call.is_autocommit && !self.looks_from_earlier();
         let loader = self.loader().gathering_in(sees_waiting_rows.then(|| self.state.gathered.clone()));
         let mut precedence: Option<Precedence> = None;
@@ -493,8 +497,10 @@ impl Session {
         loop {
             let began = Instant::now();
             let outcome = match &precedence {
-                None => self.attempt(&call, &loader, statement).await,
-                Some(held) => held.during(self.attempt(&call, held.loader(), statement).boxed()).boxed().await,
+                None => self.attempt(&call, &loader, statement, recipient).await,
+                Some(held) => {
+                    held.during(self.attempt(&call, held.loader(), statement, recipient).boxed()).boxed().await
+                }
             };
             let conflict = outcome.as_ref().err().filter(|error| error.code == CONFLICT && call.is_autocommit);
             if conflict.is_none_or(|conflict| attempts >= attempts_max(&statement.command, conflict)) {
@@ -511,7 +517,14 @@ impl Session {
         }
     }
 
-    async fn attempt(&self, call: &Call, loader: &Loader, statement: &Statement) -> Result<Outcome> {
+    async fn attempt<R: Recipient>(
+        &self,
+        call: &Call,
+        loader: &Loader,
+        statement: &Statement,
+        recipient: &R,
+    ) -> Result<Executed<R::Reply>> {
+        reply::rehearse(&statement.command, recipient).await?;
         if !Arc::ptr_eq(&call.user, &self.user) {
             call.clearance.add(Need { role: self.user.reference(), right: Right::ActAs(call.user.reference()) });
         }
@@ -525,10 +538,7 @@ impl Session {
         {
             self.count_kept()?;
         }
-        if call.is_autocommit && call.transaction.has_changes() {
-            load::commit(call, loader).boxed().await?;
-        }
-        Ok(outcome)
+        reply::conclude(call, loader, &statement.command, outcome, recipient).await
     }
 
     async fn discard_temporary(&self) -> Result<()> {

@@ -1,45 +1,46 @@
 //! An `INSERT` with `ON CONFLICT` or `RETURNING`. Either needs the proposed rows in memory.
 
-use constraints::{Touch, check_proposed, check_restricted, check_written};
+use constraints::{Draft, check_proposed};
 use dataflow::batch_of;
 use edits::{Conflicts, edits_for, few_rows};
 use exact::{Code, Error, Result, Value};
 use futures::{StreamExt, stream};
-use language::{BoundChange, ConflictTarget, Edit, Step, UniqueKey};
+use language::{BoundChange, BoundMerge, ConflictTarget, Edit, UniqueKey};
 use load::Loader;
 use tables::{Constraint, Entry, Rule};
 
 use crate::change::Tables;
-use crate::lots::latest;
 
 type Row = Vec<Value>;
 
-/// Carries the statement out. Gives the rows that it has inserted or updated, as it has stored them.
+/// Carries the statement out. Gives the rows that it has inserted or updated as it has stored them, each followed by the place of
+/// the row that proposed it.
 pub(crate) async fn insert(
     tables: &Tables<'_>,
     loader: &Loader,
-    step: &Step,
-    before: &Entry,
-    bound: BoundChange,
+    draft: &mut Draft,
+    proposed: BoundChange,
+    keys: &[UniqueKey],
+    update: Option<BoundMerge>,
 ) -> Result<Vec<Row>> {
-    let (call, table) = (tables.call, &before.table);
-    let keys = step.conflict_target().map_or(Ok(vec![]), |target| keys_named_by(target, before))?;
-    let update = match keys.first() {
-        Some(key) => call.bind(tables.scope, |mut binder| binder.update_on_conflict(step, table, key))?,
-        None => None,
-    };
-    let proposed = match bound {
+    let (call, before) = (tables.call, draft.table());
+    let table = &before.table;
+    let mut proposed = match proposed {
         BoundChange::Plain(language::Change { edit: Edit::Insert { rows }, .. }) => rows,
         BoundChange::Joined(joined) => few_rows(joined.rows, tables).await?,
         BoundChange::Plain(_) => unreachable!("it is an INSERT"),
     };
     if !keys.is_empty() {
-        check_proposed(call, before, &proposed).await?;
+        check_proposed(call, &before, &proposed).await?;
         call.transaction.note_free_keys();
     }
-    let mut conflicts = Conflicts::of(proposed, table, &keys, tables).await?;
+    for (row, place) in proposed.iter_mut().zip(0..) {
+        row.reserve_exact(1);
+        row.push(Value::Int(place));
+    }
+    let mut conflicts = Conflicts::of(proposed, table, keys, tables).await?;
 
-    let (mut updated, mut edits) = (vec![], vec![]);
+    let mut updated = vec![];
     if let Some(update) = update {
         let pairs_of = async |rows: &[Row]| match rows.is_empty() {
             true => Ok(vec![]),
@@ -51,24 +52,20 @@ pub(crate) async fn insert(
         let mut pairs = pairs_of(&conflicts.last_but_one).await?;
         conflicts.free_keys(&pairs, table, &keys[0])?;
         pairs.extend(pairs_of(&conflicts.take_last()).await?);
-        updated.extend(pairs.iter().map(|pair| pair[pair.len() - table.columns.len()..].to_vec()));
-        edits = edits_for(&update, table, pairs);
-    }
-    for edit in &edits {
-        load::edit(call, loader, before, edit).await?;
+        updated.extend(pairs.iter().map(|pair| Conflicts::updated_in(pair, table).to_vec()));
+        for inlined in edits_for(&update, table, pairs) {
+            load::edit(call, loader, draft, inlined.edit).await?;
+        }
     }
     if !conflicts.new.is_empty() {
         let rows = stream::iter([Ok(batch_of(&before.relations[0].types, &conflicts.new))]).boxed();
-        load::insert_rows(call, loader, &*latest(call, &table.name).await?, rows).await?;
+        load::insert_rows(call, loader, draft, rows).await?;
     }
-    check_written(call, before, if edits.is_empty() { Touch::Inserts } else { Touch::Anything }).await?;
-    for edit in &edits {
-        check_restricted(call, before, edit).await?;
-    }
-    Ok([updated, conflicts.new].concat())
+    updated.append(&mut conflicts.new);
+    Ok(updated)
 }
 
-fn keys_named_by(target: &ConflictTarget, entry: &Entry) -> Result<Vec<UniqueKey>> {
+pub(crate) fn keys_named_by(target: &ConflictTarget, entry: &Entry) -> Result<Vec<UniqueKey>> {
     let table = entry.constrained();
     let key = |constraint: &Constraint| match constraint.rule {
         Rule::Key { are_nulls_distinct, .. } if constraint.is_enforced => {

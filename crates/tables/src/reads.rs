@@ -32,6 +32,10 @@ pub(crate) struct Reads {
     names: BTreeMap<String, Aspect>,
     /// What was read of all names.
     listed: Option<Aspect>,
+    /// The tables whose rows have decided whether a write keeps a constraint, each with the number of the last such check.
+    checked: BTreeMap<String, u64>,
+    /// How many checks there have been.
+    pub checks: u64,
 }
 
 impl Reads {
@@ -42,6 +46,20 @@ impl Reads {
             self.note_listing(aspect);
         } else if !is_temporary(name) && !is_pin(name) {
             self.names.insert(name.to_owned(), aspect);
+        }
+    }
+
+    /// The commit checks a write's constraints again, so that writes to one table need not conflict. These rows therefore count as
+    /// read only if the write is undone.
+    pub fn note_checked(&mut self, table: &str) {
+        self.checks += 1;
+        self.checked.insert(table.to_owned(), self.checks);
+    }
+
+    /// The writes since the first so many `checks` have been undone, but the client has learnt whether they would succeed.
+    pub fn note_undone(&mut self, checks: u64) {
+        for (table, _) in Vec::from_iter(self.checked.extract_if(.., |_, last| *last > checks)) {
+            self.note(&table, Aspect::Contents);
         }
     }
 
@@ -94,7 +112,8 @@ fn is_same(base: &Found, now: &Found, aspect: Aspect) -> bool {
         // Its files may have been merged.
         Aspect::Contents => PinnedTable::of(old).is_some_and(|version| version.is(new)),
         Aspect::Definition => {
-            matches!(old.kind(), Kind::Table | Kind::Capture) && (old.kind(), &old.table) == (new.kind(), &new.table)
+            matches!(old.kind(), Kind::Table | Kind::Capture)
+                && (old.kind(), &old.table, old.constraints()) == (new.kind(), &new.table, new.constraints())
         }
     }
 }

@@ -71,9 +71,9 @@ pub(crate) struct State {
 /// The entries that a transaction has changed and then taken off their names, as it had left them.
 pub(crate) type Removed = BTreeMap<crate::Id, Arc<Entry>>;
 
-/// The changes that a transaction had made at some time.
+/// The changes that a transaction had made at some time, and the count of its checks of constraints.
 #[derive(Clone, Default)]
-pub struct Savepoint(Changes, Removed);
+pub struct Savepoint(Changes, Removed, u64);
 
 impl Savepoint {
     /// About what it takes, without its entries.
@@ -283,6 +283,13 @@ impl Transaction {
         }
     }
 
+    /// The same for one that commits the transaction, and so may have to check that all which was looked up is unchanged.
+    pub fn narrow_to_names_looked_up(&self) {
+        let Some(mut names) = self.read.lock().to_keep(|_| false) else { return };
+        names.extend(self.state.lock().changes.keys().cloned());
+        self.narrow_to(&Vec::from_iter(names.iter().map(String::as_str)));
+    }
+
     /// What a name stands for.
     pub async fn find(&self, name: &str) -> Result<Option<Found>> {
         self.note_looked_up(name);
@@ -313,6 +320,11 @@ impl Transaction {
     /// Notes that the transaction's outcome depends on the rows or the text that a name stands for.
     pub fn note_read(&self, name: &str) {
         self.read.lock().note(name, Aspect::Contents);
+    }
+
+    /// Notes that this table's rows decide whether one of its writes keeps a constraint.
+    pub fn note_checked(&self, table: &str) {
+        self.read.lock().note_checked(table);
     }
 
     /// Notes that it inserts rows only because it has found their keys free, as `ON CONFLICT` does.
@@ -415,13 +427,15 @@ impl Transaction {
 
     /// The changes so far.
     pub fn savepoint(&self) -> Savepoint {
+        let checks = self.read.lock().checks;
         let state = self.state.lock();
-        Savepoint(state.changes.clone(), state.removed.clone())
+        Savepoint(state.changes.clone(), state.removed.clone(), checks)
     }
 
     /// Forgets the changes since.
     pub fn roll_back_to(&self, savepoint: &Savepoint) {
+        self.read.lock().note_undone(savepoint.2);
         let state = &mut *self.state.lock();
-        Savepoint(state.changes, state.removed) = savepoint.clone();
+        Savepoint(state.changes, state.removed, _) = savepoint.clone();
     }
 }

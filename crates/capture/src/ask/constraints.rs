@@ -305,6 +305,10 @@ impl Tables for Supposed<'_> {
     }
 
     fn may_depend_on<'f>(&'f self, on: Dependence<'f>) -> BoxFuture<'f, Result<()>> {
+        // A pinned version cannot change.
+        if let Some(Version::Today(found)) = self.versions.lock().get(&constraints::source_of(on.table)) {
+            self.call().transaction.note_read(&found.entry.table.name);
+        }
         Box::pin(self.check_may_learn(on))
     }
 

@@ -37,6 +37,9 @@ pub(crate) trait Subqueries: Sync {
 
     /// Whether the changes will only be run by the dataflow, which alone can read a [`Roster`].
     fn allows_rosters(&self) -> bool;
+
+    /// Whether other databases may take the same statements in, and have to make the same changes of them.
+    fn are_repeated(&self) -> bool;
 }
 
 #[derive(Clone)]
@@ -445,7 +448,9 @@ impl<S: Subqueries> Earlier<'_, S> {
         if !step.is_joined {
             return call.bind(self.database, |mut binder| binder.setting(step, declaration));
         }
-        let Some((place, plan)) = call.bind(self.database, |mut binder| binder.joined_setting(step, declaration))?
+        let Some((place, plan)) = call.bind(self.database, |binder| {
+            binder.repeatable_if(self.subqueries.are_repeated()).joined_setting(step, declaration)
+        })?
         else {
             return Ok(None);
         };
@@ -460,7 +465,8 @@ impl<S: Subqueries> Earlier<'_, S> {
             Some(table) => table,
             None => of_today.as_ref().map_or_else(|| changeable(tables, step), Ok)?,
         };
-        let bound = call.bind(self.database, |mut binder| binder.change(step, table))?;
+        let bound = call
+            .bind(self.database, |binder| binder.repeatable_if(self.subqueries.are_repeated()).change(step, table))?;
         match bound {
             BoundChange::Plain(change) => Ok(change),
             BoundChange::Joined(joined) => self.inline(step, joined).boxed().await.map_err(|error| step.blame(error)),

@@ -49,8 +49,8 @@ use self::naming::declaration_now;
 pub use self::naming::match_names;
 pub(crate) use self::push_down::{filtered_early, push_down};
 pub(crate) use self::question::Asked;
-use self::question::Asker;
 pub use self::question::read_beside_captures;
+use self::question::{Asker, has_several_databases};
 pub(crate) use self::rerun::with_parameters;
 use crate::stored::Capture;
 
@@ -63,7 +63,19 @@ pub async fn select(
     select: &Select,
     explain: Option<Explain>,
 ) -> Result<Rows> {
-    match answer(call, scope, what_if, select, explain).await {
+    select_beside(call, scope, what_if, select, explain, false).await
+}
+
+/// The same for one of several points, if the statement `has_other_points`.
+pub(crate) async fn select_beside(
+    call: &Call,
+    scope: &Scope,
+    what_if: &WhatIf,
+    select: &Select,
+    explain: Option<Explain>,
+    has_other_points: bool,
+) -> Result<Rows> {
+    match answer(call, scope, what_if, select, explain, has_other_points).await {
         Err(error) => Err(first_fault(call, scope, &select.relations(), what_if, error).boxed().await),
         rows => rows,
     }
@@ -75,6 +87,7 @@ async fn answer(
     what_if: &WhatIf,
     select: &Select,
     explain: Option<Explain>,
+    has_other_points: bool,
 ) -> Result<Rows> {
     let began = Instant::now();
     let (names, bind) = (select.relations(), || call.binder(scope).query(select));
@@ -82,7 +95,9 @@ async fn answer(
     let query = query?;
     check_parameters(scope, &names, what_if)?;
     let subqueries = AtomicUsize::new(0);
-    let (mut asked, database) = Asker::new(call, scope, &subqueries).prepare(&names, what_if).await?;
+    let mut asker = Asker::new(call, scope, &subqueries);
+    asker.is_repeated = has_other_points || has_several_databases(scope, &names, what_if);
+    let (mut asked, database) = asker.prepare(&names, what_if).await?;
     turn_from_old_rules(call, zones, &mut asked)?;
     let answered = attempts::answer_keeping(call, query.plan, &asked, &database, explain.is_some()).await?;
     if let Some(explain) = explain {

@@ -36,6 +36,8 @@ pub(super) struct Asker<'a> {
     inputs: &'a [Coordinate],
     /// See [`Subqueries::allows_rosters`].
     pub allows_rosters: bool,
+    /// See [`Subqueries::are_repeated`].
+    pub is_repeated: bool,
 }
 
 /// A capture that a `SELECT` reads, with its scenario bound.
@@ -83,7 +85,7 @@ impl Asked<'_> {
 
 impl<'a> Asker<'a> {
     pub fn new(call: &'a Call, scope: &'a Scope, subqueries: &'a AtomicUsize) -> Asker<'a> {
-        Asker { call, scope, subqueries, depth: 0, inputs: &[], allows_rosters: true }
+        Asker { call, scope, subqueries, depth: 0, inputs: &[], allows_rosters: true, is_repeated: true }
     }
 
     /// The captures among these names, and the database in which the tables among them are read.
@@ -194,6 +196,16 @@ impl<'a> Asker<'a> {
     }
 }
 
+/// Whether a `SELECT` of these names may have several databases take a statement in. One that reads only tables has one, and so has
+/// one that reads only a capture, unless a statement reads a capture or a question.
+pub(super) fn has_several_databases(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf) -> bool {
+    let has_database = |name: &String| scope.is_capture(name) || Answer::is_call(name);
+    let is_read_by = |step: &Step| step.is_joined && step.relations().iter().any(has_database);
+    scope.is_in_from
+        || names.iter().any(|name| Answer::is_call(name) || (names.len() > 1 && scope.is_capture(name)))
+        || what_if.steps().iter().any(|step| is_read_by(step))
+}
+
 /// The places of the statements that the tables take in, if these `names` are read. One that affects nothing that is asked
 /// still runs, for the sake of its errors, unless a question among the names sees to that.
 fn statements_for_tables(
@@ -249,5 +261,9 @@ impl Subqueries for Asker<'_> {
 
     fn allows_rosters(&self) -> bool {
         self.allows_rosters
+    }
+
+    fn are_repeated(&self) -> bool {
+        self.is_repeated
     }
 }

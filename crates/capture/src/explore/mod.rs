@@ -204,7 +204,8 @@ impl Subject {
             let Answered { table, rows, .. } = self.scope.ask(&call, place).await?;
             Arc::make_mut(&mut scope).views.insert(name, (table, rows));
         }
-        Rows::when_there_is_room(&call.dataflow, || ask::select(&call, &scope, what_if, select, None)).await
+        Rows::when_there_is_room(&call.dataflow, || ask::select_beside(&call, &scope, what_if, select, None, true))
+            .await
     }
 
     /// For these queries of the baseline, which give the points or the target. They read the captures' tables as those were captured.

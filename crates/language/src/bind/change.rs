@@ -1,6 +1,7 @@
 //! `INSERT`, and the statements of a scenario.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use exact::{Code, Dates, Error, Expr, Result, Type, Value, ZoneRules};
 use sqlparser::ast;
@@ -55,6 +56,16 @@ pub(crate) fn free_constant(written: &ast::Expr, dates: Dates) -> Result<(Value,
     })
 }
 
+/// Whether some part of a constant is a `timestamptz`, or has those.
+pub(crate) fn has_instant(written: &ast::Expr, dates: Dates) -> bool {
+    let is_instant = |ty: Type| ty.innermost() == Type::Timestamptz;
+    let found = ast::visit_expressions(written, |part| match free_constant(part, dates) {
+        Ok((_, Some(ty))) if is_instant(ty) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
 impl Binder<'_> {
     /// Whole rows, as they are to be stored.
     pub fn insert(&mut self, insert: &Insert) -> Result<Vec<Vec<Value>>> {
@@ -68,13 +79,6 @@ impl Binder<'_> {
         self.declarations.set_text_types(table, |position| table.column(position));
         let row = Scope::of_table(&table.name, table);
         self.within(row, Clause::Plain("check constraints"), |binder| binder.predicate(written, "CHECK"))
-    }
-
-    /// The quoted literals of such a condition, each in the type that it takes there.
-    pub(crate) fn quoted_in_check(&mut self, written: &ast::Expr, table: &Table) -> Result<Vec<Expr>> {
-        self.typing.quoted = Some(BTreeMap::new());
-        self.check_of_row(written, table, true)?;
-        Ok(self.typing.quoted.take().into_iter().flat_map(BTreeMap::into_values).collect())
     }
 
     /// What the statements mean to one capture, if none of them reads other tables.
@@ -95,7 +99,7 @@ impl Binder<'_> {
 
     /// What an `UPDATE`, a `DELETE` or an `INSERT` does to this table.
     pub fn change(&mut self, step: &Step, table: &Table) -> Result<BoundChange> {
-        let bind = |binder: &mut Self| match step.is_joined {
+        let bind = |binder: &mut Self| match step.is_joined || (step.returns_rows() && !step.is_insert()) {
             true => {
                 binder.with_recipes_if_they_fit(|binder| binder.joined_change(step, table)).map(BoundChange::Joined)
             }
@@ -211,7 +215,7 @@ impl Binder<'_> {
                 .assign(operand, column)
                 .and_then(|value| self.typing.simplified(value))
                 .map_err(blame(written))?,
-            None => Expr::Literal(column.default.clone(), column.ty),
+            None => Expr::Literal(column.default_under(self.dates())?, column.ty),
         };
         Ok(checked_for_null(value, column))
     }
@@ -222,8 +226,10 @@ impl Binder<'_> {
         };
         let positions = inserted_positions(insert, table, values.iter().map(Vec::len))?;
         let mut rows = Vec::with_capacity(values.len());
+        let defaults =
+            table.columns.iter().map(|column| column.default_under(self.dates())).collect::<Result<Vec<_>>>()?;
         for written in values.iter() {
-            let mut row: Vec<_> = table.columns.iter().map(|column| column.default.clone()).collect();
+            let mut row = defaults.clone();
             for (position, given) in positions.iter().zip(self.given(written.iter().map(Option::as_ref))?) {
                 if let Some((operand, written)) = given {
                     row[*position] = self.assigned_constant(operand, written, &table.columns[*position])?;

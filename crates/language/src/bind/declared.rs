@@ -17,7 +17,7 @@ use super::Binder;
 use super::call::plain_arguments;
 use super::character::TextType;
 use super::naming::{query_position, unparenthesized};
-use super::types::declared;
+use super::types::{declared, declared_array};
 use crate::{Name, Table, TableColumn};
 
 /// A type with a limit.
@@ -29,7 +29,7 @@ pub struct Declared {
 }
 
 impl Declared {
-    fn if_limited((ty, max_chars): (Type, Option<u32>)) -> Option<Declared> {
+    pub(super) fn if_limited((ty, max_chars): (Type, Option<u32>)) -> Option<Declared> {
         (ty != ty.undeclared() || max_chars.is_some()).then_some(Declared { ty, max_chars })
     }
 
@@ -153,6 +153,16 @@ impl Binder<'_> {
                 Declared::if_limited(declared(data_type).ok()?)
             }
             ast::Expr::Collate { expr, .. } => of_part(expr),
+            ast::Expr::CompoundFieldAccess { root, access_chain } => match (of_part(root)?, &access_chain[..]) {
+                (array, [ast::AccessExpr::Subscript(ast::Subscript::Index { .. })]) => {
+                    Some(Declared { ty: array.ty.member()?, ..array })
+                }
+                (array, _) => Some(array),
+            },
+            ast::Expr::Array(array) => {
+                let member = common(array.elem.iter().collect()).filter(|it| it.ty.member().is_none())?;
+                Declared::if_limited(declared_array((member.ty, member.max_chars)).ok()?)
+            }
             ast::Expr::Subquery(query) => self.declared(self.scalars.get(&query_position(query)?)?.column),
             ast::Expr::Case { conditions, else_result: Some(otherwise), .. } => {
                 common(conditions.iter().map(|branch| &branch.result).chain([&**otherwise]).collect())

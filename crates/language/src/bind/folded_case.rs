@@ -209,9 +209,10 @@ impl Binder<'_> {
         let query = self.query(select)?;
         self.holds_stable_values = false;
         let limits = self.folded_cases.take().unwrap_or_default().limits;
+        let can_have_limit = |ty: exact::Type| ty.is_numeric() || ty.is_string();
         let declared =
             query.plan.columns().into_iter().zip(&query.fields).map(|(column, field)| match limits.get(&column) {
-                _ if !column.ty.is_numeric() && !column.ty.is_string() => Ok(None),
+                _ if !can_have_limit(column.ty.member().unwrap_or(column.ty)) => Ok(None),
                 None => Ok(self.declared(column)),
                 Some(Limit::Known(declared)) => Ok(*declared),
                 Some(Limit::OfOnlyBranch) if ruled_out(&query.plan, Vec::new()).iter().all_equal() => Ok(None),

@@ -375,6 +375,8 @@ impl Binder<'_> {
             plan = Decorrelator::new(&mut self.builder).dependent_join(first, JoinKind::Inner, plan, vec![])?;
         }
         let columns = self.builder.materialize(&mut plan, results);
+        // A function's results have no limits, whichever columns its body hands on.
+        columns.iter().for_each(|column| self.declarations.set(*column, None));
         Ok((plan, columns.into_iter().map(Expr::from).collect()))
     }
 }

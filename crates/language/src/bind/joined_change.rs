@@ -2,6 +2,8 @@
 //!
 //! Each becomes the query that finds its rows. The changed table is scanned first, and everything else is joined to it.
 
+use std::collections::BTreeSet;
+
 use algebra::{JoinKind, Plan};
 use exact::{Column, Expr, Function, Result};
 use sqlparser::ast;
@@ -22,17 +24,24 @@ impl Binder<'_> {
         self.start_plan();
         self.rehearse(|binder| binder.joined_change(step, table))?;
         self.scopes.mentions.clear();
-        let mut row: Vec<_> = table.columns.iter().map(|column| self.builder.column(column.ty)).collect();
+        let mut row = match step.returns_rows() {
+            true => self.row_of(table),
+            false => table.columns.iter().map(|column| self.builder.column(column.ty)).collect(),
+        };
+        let mut returned = None;
         let (rows, effect) = match &step.verb {
             Verb::Update { set, from, condition } => {
                 let (mut rows, scope) = self.changed_rows(step, table, &row, from, condition.as_ref())?;
-                let set = self.within(scope, Clause::Scenario, |binder| binder.assignments(set, table))?;
+                let set = self.within(scope.clone(), Clause::Scenario, |binder| binder.assignments(set, table))?;
                 let (positions, values): (Vec<_>, _) = set.into_iter().unzip();
-                let columns = self.computed(&mut rows, values)?;
-                (rows, Effect::Update(positions.into_iter().zip(columns).collect()))
+                let set = Vec::from_iter(positions.into_iter().zip(self.computed(&mut rows, values)?));
+                returned = self.returned(step, table, &mut rows, scope, (&row, &set))?;
+                (rows, Effect::Update(set))
             }
             Verb::Delete { using, condition } => {
-                (self.changed_rows(step, table, &row, using, condition.as_ref())?.0, Effect::Delete)
+                let (mut rows, scope) = self.changed_rows(step, table, &row, using, condition.as_ref())?;
+                returned = self.returned(step, table, &mut rows, scope, (&row, &[]))?;
+                (rows, Effect::Delete)
             }
             Verb::Insert(insert) => {
                 row.clear();
@@ -49,14 +58,24 @@ impl Binder<'_> {
             Verb::Set(_) | Verb::Scenario => unreachable!("a SET changes no table, and names are written out first"),
         };
         let is_mentioned = |position: &usize| self.scopes.mentions.iter().any(|used| used.column == row[*position]);
-        let reads = (0..row.len()).filter(is_mentioned).collect();
-        let needed = match &effect {
+        let mut reads = BTreeSet::from_iter((0..row.len()).filter(is_mentioned));
+        let mut needed = match &effect {
             Effect::Update(set) => set.iter().map(|(_, column)| *column).collect(),
             Effect::Delete => vec![],
             Effect::Insert => rows.columns(),
         };
-        let rows = self.finish_plan_for(rows, needed)?;
-        Ok(JoinedChange { table: table.name.clone(), effect, rows, row, reads, position: step.position })
+        needed.extend(returned.iter().flat_map(|it| &it.columns));
+        let rows = self.finish_plan_for(rows, needed.clone())?;
+        // `*` and a whole row mention no column.
+        if returned.is_some() && !self.typing.describing {
+            algebra::prune(rows.clone().keep(needed)).walk(&mut |node| {
+                if let Plan::Scan { columns, .. } = node {
+                    reads.extend(columns.iter().filter(|(at, column)| row.get(*at) == Some(column)).map(|(at, _)| *at));
+                }
+            });
+        }
+        let reads = reads.into_iter().collect();
+        Ok(JoinedChange { table: table.name.clone(), effect, rows, row, reads, position: step.position, returned })
     }
 
     /// For a `SET` with subqueries: the parameter's place, and a plan for its one value. Absent if the capture lacks it.

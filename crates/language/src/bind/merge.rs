@@ -1,9 +1,12 @@
 //! `MERGE`: a join for the source rows that have a match, and an anti-join for those that have none.
+//!
+//! Each of these plans computes the source. A row has to meet exactly one clause, so they are made [repeatable](crate::build::repeatable).
 
 use std::collections::BTreeMap;
 
 use algebra::Plan;
 use exact::{Expr, Function, Result, Type, Value};
+use itertools::Itertools;
 
 use super::Binder;
 use super::change::inserted_positions;
@@ -13,8 +16,11 @@ use crate::{BoundMerge, Insert, Table};
 
 impl Binder<'_> {
     /// What a `MERGE` does to this table.
-    pub fn merge(&mut self, step: &Step, table: &Table) -> Result<BoundMerge> {
-        let Verb::Merge(merge) = &step.verb else { unreachable!("it is a MERGE") };
+    pub(super) fn merge(&mut self, step: &Step, merge: &Merge, table: &Table) -> Result<BoundMerge> {
+        let acts = |when: &&When| when.action.is_some();
+        let plans_that_act = merge.matched.iter().find(acts).into_iter().chain(merge.unmatched.iter().filter(acts));
+        self.builder.is_all_computed_twice = plans_that_act.count() > 1;
+        self.rehearse(|binder| binder.clauses_as_written(step, merge, table))?;
         let mut bound = self.in_any_way(step, |binder| binder.matched(step, merge, table))?;
         for (place, when) in merge.unmatched.iter().enumerate() {
             let insert = if let Some(Verb::Insert(insert)) = &when.action { Some(insert) } else { None };
@@ -24,6 +30,29 @@ impl Binder<'_> {
             }
         }
         Ok(bound)
+    }
+
+    /// Binds its parts in the order in which PostgreSQL gives placeholders their types.
+    fn clauses_as_written(&mut self, step: &Step, merge: &Merge, table: &Table) -> Result<()> {
+        let (row, source) = (self.row_of(table), std::slice::from_ref(&merge.source));
+        let (_, of_pair) = self.changed_rows(step, table, &row, source, Some(&merge.on))?;
+        let (_, of_source) = self.listed_sources(source, &mut vec![])?;
+        let matched = merge.matched.iter().map(|when| (when, &of_pair));
+        let unmatched = merge.unmatched.iter().map(|when| (when, &of_source));
+        for (when, scope) in matched.merge_by(unmatched, |(a, _), (b, _)| a.position < b.position) {
+            self.within(scope.clone(), Clause::Scenario, |binder| {
+                when.condition.iter().try_for_each(|condition| binder.predicate(condition, "WHEN").map(drop))?;
+                match &when.action {
+                    Some(Verb::Update { set, .. }) => binder.assignments(set, table).map(drop),
+                    Some(Verb::Insert(insert @ Insert { rows: Inserted::Values(written), .. })) => {
+                        let positions = inserted_positions(insert, table, written.iter().map(Vec::len))?;
+                        binder.given_values(&positions, &written[0], table).map(drop)
+                    }
+                    _ => Ok(()),
+                }
+            })?;
+        }
+        Ok(())
     }
 
     pub(super) fn in_any_way<T>(&mut self, step: &Step, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {

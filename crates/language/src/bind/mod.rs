@@ -30,6 +30,7 @@ mod folded_case;
 mod from;
 mod gather;
 mod group;
+mod implicit_casts;
 pub(crate) mod inline;
 mod items;
 mod joined_change;
@@ -71,7 +72,7 @@ use algebra::{Plan, SortKey, Source};
 use exact::{Code, Columns, Dates, Error, Expr, Result, Type, Value};
 
 pub(crate) use self::call::{start_of_age_today, type_of_present};
-pub(crate) use self::change::{assigned_from_row, column_default, free_constant, partition_key};
+pub(crate) use self::change::{assigned_from_row, column_default, free_constant, has_instant, partition_key};
 use self::cte::Ctes;
 use self::declared::Declarations;
 pub use self::declared::Declared;
@@ -246,6 +247,12 @@ impl<'a> Binder<'a> {
     /// may fail on a row that a condition further out drops.
     pub fn without_recipes(mut self) -> Binder<'a> {
         self.builder.ignores_recipes = true;
+        self
+    }
+
+    /// If so, a binder whose plans give the same rows each time that they are run, to the last digit of a sum of floats.
+    pub fn repeatable_if(mut self, is_repeated: bool) -> Binder<'a> {
+        self.builder.is_all_computed_twice = is_repeated;
         self
     }
 

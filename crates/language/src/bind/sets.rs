@@ -13,6 +13,7 @@ use sqlparser::ast::{self, FunctionArg};
 use super::Binder;
 use super::aggregate::no_such_function;
 use super::call::{plain_arguments, positional};
+use super::declared::Declared;
 use super::nested::{json_family, text};
 use super::scope::{Clause, Columns, Scope};
 use super::series::set_outside_from;
@@ -63,6 +64,10 @@ impl Binder<'_> {
         let mut plan = self.subqueries.attach(&mut self.builder, Plan::unit(), exprs)?.series(place, places(count));
         let columns = self.builder.materialize(&mut plan, values);
         if json_family(name).is_some_and(|(_, rest)| rest.starts_with("to_record")) {
+            for (column, written) in columns.iter().zip(alias.iter().flat_map(|alias| &alias.columns)) {
+                let limited = written.data_type.as_ref().and_then(|ty| Declared::if_limited(declared(ty).ok()?));
+                self.declarations.set(*column, limited);
+            }
             // PostgreSQL converts every field of every record, whichever the query reads.
             let mark = self.builder.compute(&mut plan, true.into());
             self.builder.note_whole(&plan, mark, columns.clone());

@@ -55,6 +55,8 @@ pub(super) struct Typing<'a> {
     pub integer_uses: Vec<usize>,
     /// As `inferred`, but of the statement at hand, of which a scenario has several. Later uses have this type too.
     settled: Vec<Option<Type>>,
+    /// Whether all that is bound is one statement, though it has several plans.
+    pub is_one_statement: bool,
     /// Whether some argument is pending, so that nothing can be computed yet.
     pub describing: bool,
     /// Whether constants are first folded as PostgreSQL's planner does, which leaves what is stable.
@@ -80,6 +82,7 @@ impl<'a> Typing<'a> {
             integer_uses: vec![0; arguments.len()],
             widest: vec![None; arguments.len()],
             settled: vec![None; arguments.len()],
+            is_one_statement: false,
             folds_as_planned: false,
             describing: arguments.iter().any(|argument| matches!(argument, Argument::Pending(_))),
             point: Vec::new(),
@@ -93,7 +96,9 @@ impl<'a> Typing<'a> {
 
     /// Lets the next statement give the arguments their types as if it stood alone.
     pub(super) fn start_statement(&mut self) {
-        self.settled.fill(None);
+        if !self.is_one_statement {
+            self.settled.fill(None);
+        }
     }
 
     /// Whether the place of some placeholder may decide its type.

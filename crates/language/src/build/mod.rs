@@ -62,6 +62,8 @@ pub struct PlanBuilder {
     domains: BTreeMap<Column, Vec<(Column, Column)>>,
     /// The columns whose values have to be the same in several copies of a plan.
     pub computed_twice: Columns,
+    /// Whether that goes for all columns, since the whole plan is run several times or has its parts in common with others.
+    pub is_all_computed_twice: bool,
     /// The sort keys that no `ORDER BY` has asked for.
     pub tie_breakers: Columns,
     /// The keys by which windows take their rows in the order that those inherit.

@@ -1,6 +1,7 @@
 //! Making a part of a plan give the same rows each time that it is computed.
 //!
 //! A `WITH` query is computed once for each use, and the outer rows of a correlated subquery once more for its domain.
+//! So is the source of a `MERGE` for each kind of clause, and a scenario's statement for each capture and point.
 //! The copies are then compared, so they must agree to the last digit. Rows arrive from the shards in any order, and
 //! these things depend on that:
 //!
@@ -37,6 +38,9 @@ pub fn unsteady_columns(plan: &Plan) -> Vec<Column> {
 impl PlanBuilder {
     /// The plan, in which no column that is computed twice depends on the order of rows.
     pub(super) fn repeatable(&mut self, plan: Plan) -> Result<Plan> {
+        if self.is_all_computed_twice {
+            self.computed_twice.extend(unsteady_columns(&plan));
+        }
         if self.computed_twice.is_empty() {
             return Ok(plan);
         }

@@ -83,7 +83,10 @@ impl Reader<'_> {
     }
 
     fn column_alteration(&mut self, column: Name) -> Result<Alteration> {
-        let written = |reader: &mut Self| reader.expr().map(|expr| Written(Arc::new(expr)));
+        let written = |reader: &mut Self| {
+            let position = reader.position();
+            reader.expr().map(|expr| Written(Arc::new(expr), reader.text_since(position).to_owned()))
+        };
         Ok(if self.words(&["set", "default"]) {
             Alteration::SetDefault { column, default: Some(written(self)?) }
         } else if self.words(&["drop", "default"]) {

@@ -32,6 +32,9 @@ enum Direction {
 impl Reader<'_> {
     pub(super) fn copy(&mut self) -> Result<Command> {
         if self.take(Token::LParen) {
+            if ["insert", "update", "delete"].iter().any(|verb| self.at_word(verb)) {
+                return self.copy_of_change();
+            }
             let (what_if, select) = (self.what_if()?, self.select()?);
             self.expect(Token::RParen)?;
             return self.copy_to(what_if, select);
@@ -67,7 +70,28 @@ impl Reader<'_> {
         Ok(Command::CopyFrom(CopyFrom { table: Name::of_relation(&table), columns, path, options, reload, inferred }))
     }
 
+    /// `COPY (… RETURNING …) TO STDOUT` is a change like any other, whose rows are sent in another form.
+    fn copy_of_change(&mut self) -> Result<Command> {
+        let mut step = self.step_with(Self::tail)?;
+        self.expect(Token::RParen)?;
+        let (path, options, _) = self.destination()?;
+        if !step.returns_rows() {
+            return Err(Error::new(Code::UNSUPPORTED, "COPY query must have a RETURNING clause").at(step.position));
+        } else if path.is_some() {
+            let hint = "No commit can have both a table's rows and a file. Use TO STDOUT, or psql's \\copy.";
+            return Err(Error::unsupported("COPY of a change to a file").with_hint(hint).at(step.position));
+        }
+        step.tail.copied_as = Some(options.into());
+        Ok(Command::Change(step.into()))
+    }
+
     fn copy_to(&mut self, what_if: Option<crate::WhatIf>, select: Select) -> Result<Command> {
+        let (path, options, overwrites) = self.destination()?;
+        Ok(Command::CopyTo(CopyTo { what_if, select, path, options, overwrites }))
+    }
+
+    /// `TO …`: the path unless it is `STDOUT`, the options, and whether a file may be overwritten.
+    fn destination(&mut self) -> Result<(Option<String>, CopyOptions, bool)> {
         self.expect_word("to")?;
         let position = self.position();
         if self.at_word("program") {
@@ -81,7 +105,7 @@ impl Reader<'_> {
             let hint = "Name a file: COPY … TO 'path' (FORMAT parquet).";
             return Err(Error::unsupported("Parquet to STDOUT").with_hint(hint).at(position));
         }
-        Ok(Command::CopyTo(CopyTo { what_if, select, path, options, overwrites }))
+        Ok((path, options, overwrites))
     }
 
     /// `[WITH] (FORMAT csv, HEADER)`, or the older `[WITH] CSV HEADER DELIMITER AS ';'`.

@@ -62,7 +62,7 @@ impl Reader<'_> {
             let message = "unreachable WHEN clause specified after unconditional WHEN clause";
             return Err(Error::new(Code::SYNTAX, message).at(position));
         }
-        earlier.push(When { condition, action });
+        earlier.push(When { position, condition, action });
         Ok(())
     }
 

@@ -173,7 +173,9 @@ impl Reader<'_> {
             if self.words(&["not", "null"]) {
                 not_null = true;
             } else if self.word("default") {
-                column.set_default(Some(&crate::Written(self.literal()?.into())), self.dates)?;
+                let (position, value) = (self.position(), self.literal()?);
+                let written = crate::Written(value.into(), self.text_since(position).to_owned());
+                column.set_default(Some(&written), self.dates)?;
             } else if !self.word("null") && !self.constraint(Some(&name), constraints)? {
                 return table.add_column(TableColumn { not_null, ..column });
             }

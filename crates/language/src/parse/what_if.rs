@@ -35,7 +35,7 @@ impl Reader<'_> {
     }
 
     /// One that ends in what `tail` reads.
-    fn step_with(&mut self, tail: impl FnOnce(&mut Self, &Verb) -> Result<Tail>) -> Result<Step> {
+    pub(super) fn step_with(&mut self, tail: impl FnOnce(&mut Self, &Verb) -> Result<Tail>) -> Result<Step> {
         let (position, first_mention) = (self.position(), self.mentions.as_ref().map_or(0, Vec::len));
         let (target, alias, verb) = if self.word("update") {
             let (table, alias) = self.target()?;

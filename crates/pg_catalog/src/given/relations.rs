@@ -147,6 +147,15 @@ fn shown_default(column: &TableColumn, bytes_max: usize) -> Option<String> {
         Some(text) if text.parse::<i32>().is_ok() => (text, Type::Int4),
         Some(text) if text.parse::<i64>().is_ok() => (text, Type::Int8),
         Some(text) => (text, Type::Numeric),
+        // Each writer converts it in a time zone of its own.
+        None if let Some((moment, ty)) = &column.uncast_default
+            && [*ty, column.ty].contains(&Type::Timestamptz) =>
+        {
+            (moment.to_text(*ty)?, *ty)
+        }
+        None if let Some((text, _)) = column.zoned_default.as_ref().filter(|(text, _)| text.len() <= bytes_max) => {
+            return Some(text.clone());
+        }
         None => (column.default.to_text(column.ty)?, column.ty),
     };
     let is_varchar = column.max_chars.is_some() || column.is_varchar == Some(true);
@@ -165,7 +174,11 @@ fn shown_default(column: &TableColumn, bytes_max: usize) -> Option<String> {
         _ => format!(
             "'{}'::{}",
             text.replace('\'', "''"),
-            if is_varchar { "character varying".into() } else { ty.undeclared().to_string() }
+            match ty {
+                Type::Text if is_varchar => "character varying".into(),
+                Type::Array(_) if is_varchar => "character varying[]".into(),
+                _ => ty.undeclared().to_string(),
+            }
         ),
     })
 }

@@ -10,13 +10,15 @@ use axum::extract::{ConnectInfo, Query, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::IntoResponse;
-use exact::{Code, Error, Result};
+use exact::{Code, Dates, Error, Result};
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use language::{Argument, Command, Statement};
 use parking_lot::Mutex;
 use scheduler::{Account, Suspended};
 use serde::{Deserialize, Serialize};
-use session::{CopyIn, Left, Notices, Outcome};
+use session::grain::Grain;
+use session::{CopyIn, Executed, Left, Notices, Outcome, Recipient, after_commit};
 
 use super::Refusal;
 use super::answer::Answer;
@@ -157,11 +159,15 @@ async fn respond(
     let (results, captured_at) = results.map_err(|error| Refusal { error, has_committed })?;
     let notices = std::mem::take(&mut *heard.lock());
     let response = Response { user, results, notices, captured_at, elapsed_us: started.elapsed().as_micros() as u64 };
-    send(response).await.map_err(|error| Refusal { error, has_committed })
+    send(response).await.map_err(|error| match has_committed {
+        true => Refusal { error: after_commit(error), has_committed },
+        false => error.into(),
+    })
 }
 
 /// A long body waits for its client as a cursor's rows do. If the node needs the memory, the connection ends short of its length.
-async fn send(response: Response) -> Result<impl IntoResponse> {
+async fn send(response: Response) -> Result<axum::response::Response> {
+    fail::fail_point!("http::send", |_| Err(Error::new(Code::OUT_OF_MEMORY, "a failpoint was reached")));
     let account = Account::of(rand::random());
     let json = account.govern(async { serde_json::to_vec(&response).map_err(Error::internal) }).await?;
     let length = json.len();
@@ -172,7 +178,7 @@ async fn send(response: Response) -> Result<impl IntoResponse> {
         let piece = move |start: usize| json.read(|json| json[start..length.min(start + PIECE_BYTES)].to_vec());
         Body::from_stream(stream::iter((0..length).step_by(PIECE_BYTES).map(piece)))
     };
-    Ok(([(CONTENT_TYPE, "application/json".to_owned()), (CONTENT_LENGTH, length.to_string())], body))
+    Ok(([(CONTENT_TYPE, "application/json".to_owned()), (CONTENT_LENGTH, length.to_string())], body).into_response())
 }
 
 fn lost_with_the_session(left: Left) -> Error {
@@ -291,27 +297,59 @@ impl Exchange<'_> {
         with_keys: bool,
         bytes: &mut usize,
     ) -> Result<Answer> {
-        match self.conversation.execute(entry, statement, &self.arguments, &self.notices).await?.0 {
-            Outcome::Rows(rows) => {
-                let grain = match with_keys {
-                    true => self.conversation.session.grain(statement, &self.arguments).await?,
-                    false => None,
-                };
-                Answer::of(rows, grain, self.conversation.session.dates(), bytes).await
-            }
-            Outcome::Done(tag) => Ok(Answer { tag, ..Answer::default() }),
-            Outcome::CopyIn(copy) => {
-                let hint = "Send the data as the body of a request to /api/copy.";
-                let lack = || Error::unsupported("COPY from STDIN without data").with_hint(hint);
-                let copied = load(*copy, self.data.as_mut().ok_or_else(lack)?).await?;
-                self.conversation.session.note_copied();
-                *self.data = None;
-                Ok(Answer { tag: format!("COPY {copied}"), copied, ..Answer::default() })
-            }
+        let answering = Answering { dates: self.conversation.session.dates(), bytes: *bytes };
+        let answer;
+        (answer, *bytes) =
+            match self.conversation.execute(&answering, entry, statement, &self.arguments, &self.notices).await?.0 {
+                Executed::Committed(prepared) => prepared,
+                Executed::Open(Outcome::CopyIn(copy)) => {
+                    let hint = "Send the data as the body of a request to /api/copy.";
+                    let lack = || Error::unsupported("COPY from STDIN without data").with_hint(hint);
+                    let copied = load(*copy, self.data.as_mut().ok_or_else(lack)?).await?;
+                    self.conversation.session.note_copied();
+                    *self.data = None;
+                    return Ok(Answer { tag: format!("COPY {copied}"), copied, ..Answer::default() });
+                }
+                Executed::Open(outcome) => {
+                    let grain = match with_keys && matches!(outcome, Outcome::Rows(_)) {
+                        true => self.conversation.session.grain(statement, &self.arguments).await?,
+                        false => None,
+                    };
+                    // The statement may have set the time zone.
+                    Answering { dates: self.conversation.session.dates(), ..answering }.answer(outcome, grain).await?
+                }
+            };
+        Ok(answer)
+    }
+}
+
+/// Makes a statement's answer. The request's earlier ones take so many `bytes`.
+struct Answering {
+    dates: Dates,
+    bytes: usize,
+}
+
+impl Answering {
+    /// Also gives the bytes that all answers take now.
+    async fn answer(&self, outcome: Outcome, grain: Option<Grain>) -> Result<(Answer, usize)> {
+        let mut bytes = self.bytes;
+        let answer = match outcome {
+            Outcome::Rows(rows) => Answer::of(rows, grain, self.dates, &mut bytes).await?,
+            Outcome::Done(tag) => Answer { tag, ..Answer::default() },
+            Outcome::CopyIn(_) => unreachable!("a copy is answered once it has its data"),
             Outcome::CopyOut(_) => {
-                Err(Error::unsupported("COPY to STDOUT over HTTP").with_hint("Use psql, or any driver."))
+                return Err(Error::unsupported("COPY to STDOUT over HTTP").with_hint("Use psql, or any driver."));
             }
-        }
+        };
+        Ok((answer, bytes))
+    }
+}
+
+impl Recipient for Answering {
+    type Reply = (Answer, usize);
+
+    fn prepare(&self, outcome: Outcome) -> BoxFuture<'_, Result<(Answer, usize)>> {
+        Box::pin(self.answer(outcome, None))
     }
 }
 

@@ -4,17 +4,16 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use exact::{Code, Error};
-use futures::StreamExt;
-use language::{Argument, Command, Field, Statement};
+use language::{Argument, Command, Statement};
 use pgwire::messages::PgWireFrontendMessage as Request;
-use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
-use pgwire::messages::data::NoData;
+use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, SecretKey};
-use session::{BINARY_HEADER, BINARY_TRAILER, BlockStatus, CopyIn, CopyOut, Notices, Outcome};
+use session::{BlockStatus, CopyIn, Executed, Notices, Outcome};
 
 use super::extended::{Portal, PreparedStatements};
-use super::rows::{Cursor, Formats, write_description, write_message};
+use super::reply::{Encoder, Preface, Wanted, copied, copy_out};
+use super::rows::{Cursor, Formats, write_message};
 use super::socket::{Received, Socket};
 use super::{Result, Stop, violation};
 use crate::audit::Entry;
@@ -56,14 +55,6 @@ pub struct Connection {
 pub(super) struct Running {
     pub cursor: Cursor,
     pub entry: Entry,
-}
-
-/// What a client is told of a statement's columns before its outcome.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Preface {
-    Nothing,
-    Columns,
-    ColumnsOrNoData,
 }
 
 impl Connection {
@@ -227,7 +218,7 @@ impl Connection {
             if is_script {
                 self.conversation.session.begin_implicit_block();
             }
-            running = self.start(statement, &[], &Formats::default(), Preface::Columns, |_| Ok(())).await?;
+            running = self.start(statement, &[], Wanted::all(&Formats::default(), Preface::Columns)).await?;
         }
         // The client may take any time over the last rows, and others can have the room meanwhile.
         drop(parsed);
@@ -240,20 +231,18 @@ impl Connection {
         self.fetch(running, &Formats::default(), u64::MAX).await.map(drop)
     }
 
-    /// Runs a statement to its end or, if it returns rows, up to them.
+    /// Runs a statement to its end or, if it returns rows and does not commit, up to them.
     pub(super) async fn start(
         &mut self,
         statement: &Statement,
         arguments: &[Argument],
-        formats: &Formats,
-        preface: Preface,
-        check_columns: impl FnOnce(&[Field]) -> exact::Result<()>,
+        wanted: Wanted<'_>,
     ) -> Result<Option<Running>> {
         self.answered = None;
         let Command::Cursor(command) = &statement.command else {
-            return self.start_in_session(statement, arguments, formats, preface, check_columns).await;
+            return self.start_in_session(statement, arguments, wanted).await;
         };
-        Box::pin(self.use_cursor((statement, command), arguments, formats, preface, check_columns)).await.map(|()| None)
+        Box::pin(self.use_cursor((statement, command), arguments, wanted)).await.map(|()| None)
     }
 
     /// The same for one that is not about a cursor.
@@ -261,32 +250,28 @@ impl Connection {
         &mut self,
         statement: &Statement,
         arguments: &[Argument],
-        formats: &Formats,
-        preface: Preface,
-        check_columns: impl FnOnce(&[Field]) -> exact::Result<()>,
+        wanted: Wanted<'_>,
     ) -> Result<Option<Running>> {
         let mut entry = self.conversation.record(statement);
         let started = async {
-            let executing = self.conversation.execute(&entry, statement, arguments, &self.notices);
-            let (outcome, types) = self.socket.attend(executing).await??;
-            if preface == Preface::ColumnsOrNoData && !matches!(outcome, Outcome::Rows(_)) {
-                self.socket.send(NoData::new());
-            }
-            match outcome {
-                Outcome::Rows(rows) => {
-                    check_columns(&rows.fields)?;
-                    if preface != Preface::Nothing {
-                        write_description(&rows.fields, &types, formats, &mut self.socket.output)?;
-                    }
-                    Ok(Started::Rows(Cursor::new(rows, types)))
+            let encoder = Encoder { wanted, dates: self.conversation.session.dates() };
+            let executing = self.conversation.execute(&encoder, &entry, statement, arguments, &self.notices);
+            let (outcome, types) = match self.socket.attend(executing).await?? {
+                (Executed::Open(outcome), types) => (outcome, types),
+                (Executed::Committed(reply), _) => {
+                    return reply.deliver(&mut self.socket, &entry).await.map(Started::Answered);
                 }
+            };
+            wanted.introduce(&outcome, &types, &mut self.socket)?;
+            match outcome {
+                Outcome::Rows(rows) => Ok(Started::Rows(Cursor::new(rows, types))),
                 Outcome::Done(tag) => {
                     self.deallocate(&statement.command)?;
                     self.is_report_due = true;
                     Ok(Started::Done(tag, 0))
                 }
                 Outcome::CopyIn(copy) => self.copy_in(*copy).await.map(Started::copied),
-                Outcome::CopyOut(copy) => self.copy_out(copy).await.map(Started::copied),
+                Outcome::CopyOut(copy) => copy_out(copy, &mut self.socket).await.map(Started::copied),
             }
         };
         let started = entry.cover(started).await;
@@ -296,6 +281,10 @@ impl Connection {
             Ok(Started::Done(tag, rows)) => {
                 entry.end(Ok(rows));
                 self.socket.send(CommandComplete::new(tag));
+                Ok(None)
+            }
+            Ok(Started::Answered(rows)) => {
+                entry.end(Ok(rows));
                 Ok(None)
             }
             Err(stop) => Err(stopped(entry, stop)),
@@ -350,46 +339,19 @@ impl Connection {
             }
         }
     }
-
-    async fn copy_out(&mut self, mut copy: CopyOut) -> Result<u64> {
-        let formats = vec![copy.is_binary.into(); copy.columns];
-        self.socket.send(CopyOutResponse::new(copy.is_binary.into(), copy.columns as i16, formats));
-        if let Some(header) = &copy.header {
-            write_message(b'd', &mut self.socket.output, |out| out.extend_from_slice(header));
-        }
-        if self.socket.is_full() {
-            self.socket.flush().await?;
-        }
-        // Clients count on its being one message with the first row, as it is in PostgreSQL.
-        let mut prefix = if copy.is_binary { BINARY_HEADER } else { &[] };
-        let mut write = |data: &[u8], output: &mut Vec<u8>| {
-            write_message(b'd', output, |out| [std::mem::take(&mut prefix), data].iter().for_each(|it| out.extend(*it)))
-        };
-        let mut rows = 0;
-        while let Some(line) = self.socket.attend(copy.lines.next()).await?.transpose()? {
-            write(&line, &mut self.socket.output);
-            rows += 1;
-            if self.socket.is_full() {
-                self.socket.flush().await?;
-            }
-        }
-        if copy.is_binary {
-            write(BINARY_TRAILER, &mut self.socket.output);
-        }
-        self.socket.send(CopyDone::new());
-        Ok(rows)
-    }
 }
 
 enum Started {
     Rows(Cursor),
     /// With the command tag, and the count of rows for the log.
     Done(String, u64),
+    /// It has committed, and its reply with so many rows is on its way.
+    Answered(u64),
 }
 
 impl Started {
     fn copied(rows: u64) -> Started {
-        Started::Done(format!("COPY {rows}"), rows)
+        Started::Done(copied(rows), rows)
     }
 }
 

@@ -4,14 +4,15 @@
 //! timeouts, and goes only forwards.
 
 use exact::{Code, Error};
-use language::{Argument, CursorCommand, Field, Statement};
+use language::{Argument, CursorCommand, Statement};
 use pgwire::messages::data::NoData;
 use pgwire::messages::response::CommandComplete;
 use session::BlockStatus;
 
 use super::Result;
-use super::connection::{Connection, Preface, Running, stopped};
+use super::connection::{Connection, Running, stopped};
 use super::extended::{Portal, State, cannot_be_run, unknown_portal};
+use super::reply::{Preface, Wanted};
 use super::rows::{Formats, write_description};
 
 impl Connection {
@@ -20,9 +21,7 @@ impl Connection {
         &mut self,
         (statement, command): (&Statement, &CursorCommand),
         arguments: &[Argument],
-        formats: &Formats,
-        preface: Preface,
-        check_columns: impl FnOnce(&[Field]) -> exact::Result<()>,
+        Wanted { formats, preface, check_columns, .. }: Wanted<'_>,
     ) -> Result<()> {
         let mut entry = self.conversation.record(statement);
         let using = async {
@@ -89,7 +88,7 @@ impl Connection {
         let moment = self.socket.attend(self.conversation.moment(query)).await??;
         self.conversation.session.look_from(moment);
         self.conversation.session.is_opening_held_cursor = is_held;
-        let started = self.start_in_session(query, arguments, &Formats::default(), Preface::Nothing, |_| Ok(())).await;
+        let started = self.start_in_session(query, arguments, Wanted::all(&Formats::default(), Preface::Nothing)).await;
         self.conversation.session.look_from(None);
         self.conversation.session.is_opening_held_cursor = false;
         let mut running = started?.expect("a cursor's statement has rows");

@@ -21,8 +21,9 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use scheduler::{Kept, Suspended};
 use session::{Description, Moment, Session};
 
-use super::connection::{Connection, Preface, Running};
+use super::connection::{Connection, Running};
 use super::parameters::{Parameter, arguments, declared_type};
+use super::reply::{Preface, Wanted};
 use super::rows::{Cursor, Formats, write_description, write_message};
 use super::{Result, violation};
 use crate::audit::Entry;
@@ -35,7 +36,6 @@ const PARAMETER_BYTES: usize = 16;
 /// Kept as text, since a connection may have thousands and a syntax tree is large.
 pub struct Prepared {
     text: String,
-    is_empty: bool,
     /// Whether it has a scenario, each of whose statements gives the parameters types of its own.
     has_scenario: bool,
     /// As the client gave them, which is how it expects to hear them again.
@@ -107,7 +107,6 @@ impl Portal {
         let described = Described { description, parameter_types: vec![], column_types: cursor.types.clone() };
         let prepared = Arc::new(Prepared {
             text: String::new(),
-            is_empty: false,
             has_scenario: false,
             oids: vec![],
             declared: vec![],
@@ -184,7 +183,6 @@ impl Connection {
             self.conversation.session.memory().keep(name.len() + parse.query.len() + count * PARAMETER_BYTES)?;
         let prepared = Arc::new(Prepared {
             text: parse.query,
-            is_empty: parsed.statements.is_empty(),
             has_scenario: parsed.statements.iter().any(|it| it.command.what_if().is_some_and(Option::is_some)),
             oids: parse.type_oids,
             declared,
@@ -340,9 +338,10 @@ impl Connection {
         upcoming.next().is_some_and(|(tag, body)| tag == b'E' && names_it(body))
     }
 
-    /// Whether `Sync` has arrived, and nothing is before it but for `Close` and `Flush`.
+    /// Whether `Sync` has arrived, and nothing is before it that can fail: only `Flush`, and a proper `Close`.
     fn is_about_to_sync(&self) -> bool {
-        self.socket.upcoming().find(|(tag, _)| !b"CH".contains(tag)).is_some_and(|(tag, _)| tag == b'S')
+        let is_harmless = |message: &(u8, &[u8])| matches!(message, (b'H', []) | (b'C', [b'S' | b'P', .., 0]));
+        self.socket.upcoming().find(|message| !is_harmless(message)).is_some_and(|(tag, _)| tag == b'S')
     }
 
     /// A portal ends with the block or the savepoint in which it was opened.
@@ -388,18 +387,15 @@ impl Connection {
     pub(super) async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
         let mut portal = self.portals.remove(&name).ok_or_else(|| unknown_portal(&name))?;
+        let limit = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
         let running = match std::mem::replace(&mut portal.state, State::Done) {
             State::Bound(moment) => {
                 self.conversation.session.look_from(moment);
                 self.conversation.session.zones_of_arguments = portal.zones.clone();
-                let opened = self.open(&mut portal).await;
+                let opened = self.open(&mut portal, limit).await;
                 self.conversation.session.zones_of_arguments = ZoneRules::default();
                 self.conversation.session.look_from(None);
-                let running = opened?;
-                if running.is_none() && !portal.prepared.is_empty {
-                    portal.state = State::Spent;
-                }
-                running
+                opened?
             }
             State::Suspended(suspended) => {
                 self.conversation.session.check_not_failed()?;
@@ -411,7 +407,6 @@ impl Connection {
                 None
             }
         };
-        let limit = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
         if let Some(running) = running
             && let Some(running) = self.fetch(running, &portal.formats, limit).await?
         {
@@ -434,7 +429,7 @@ impl Connection {
         Ok(Running { cursor: cursor.resume().inspect_err(|error| entry.end(Err(error)))?, entry })
     }
 
-    async fn open(&mut self, portal: &mut Portal) -> Result<Option<Running>> {
+    async fn open(&mut self, portal: &mut Portal, limit: u64) -> Result<Option<Running>> {
         let parsed = self.tree(&portal.prepared).await?;
         let Some(statement) = parsed.statements.first() else {
             if portal.preface == Preface::ColumnsOrNoData {
@@ -450,9 +445,13 @@ impl Connection {
         let Portal { prepared, arguments, formats, preface, .. } = &*portal;
         let check =
             |fields: &[Field]| check_unchanged(prepared, fields).and_then(|()| formats.check_count(fields.len()));
-        let running = self.start(statement, arguments, formats, *preface, check).await?;
-        if running.is_some() {
-            self.prepared.forget_large_tree();
+        let wanted = Wanted { formats, preface: *preface, limit, check_columns: &check };
+        let running = self.start(statement, arguments, wanted).await?;
+        match running {
+            Some(_) => self.prepared.forget_large_tree(),
+            // Its one row has been sent, and a client whose limit that was will ask for more.
+            None if matches!(statement.command, Command::Backup { .. }) => {}
+            None => portal.state = State::Spent,
         }
         Ok(running)
     }

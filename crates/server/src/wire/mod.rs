@@ -11,6 +11,7 @@ mod connection;
 mod cursors;
 mod extended;
 mod parameters;
+mod reply;
 mod rows;
 mod socket;
 mod startup;

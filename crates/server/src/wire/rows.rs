@@ -7,7 +7,7 @@ use pg_catalog::{PgType, modifier_of};
 use pgwire::messages::data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT};
 use session::{Batch, Rows, write_with_length};
 
-use super::socket::Socket;
+use super::reply::Outlet;
 use super::{Result, violation};
 use crate::limits;
 
@@ -91,19 +91,17 @@ impl Cursor {
     /// Sends at most `limit` rows or, without formats, skips them. Gives the command tag if it came to the end.
     pub async fn send(
         &mut self,
-        socket: &mut Socket,
+        outlet: &mut impl Outlet,
         formats: Option<&Formats>,
         dates: Dates,
         limit: u64,
     ) -> Result<Option<String>> {
         // Or the descriptions of many results without rows would pile up.
-        if socket.is_full() {
-            socket.flush().await?;
-        }
+        outlet.make_room().await?;
         let (mut count, mut cells) = (0, Cells::default());
         while count < limit {
             if self.next == self.batch.rows {
-                let Some(batch) = socket.attend(self.rows.batches.next()).await? else {
+                let Some(batch) = outlet.attend(self.rows.batches.next()).await? else {
                     return Ok(Some(Rows::command_tag(self.rows.tag, count)));
                 };
                 self.batch = batch?;
@@ -112,12 +110,10 @@ impl Cursor {
             }
             let rows = (limit - count).min((self.batch.rows - self.next).min(self.rows_at_once) as u64) as usize;
             if let Some(formats) = formats {
-                self.write_rows(rows, formats, dates, &mut cells, &mut socket.output)?;
+                self.write_rows(rows, formats, dates, &mut cells, outlet.output())?;
             }
             (self.next, self.sent, count) = (self.next + rows, self.sent + rows as u64, count + rows as u64);
-            if socket.is_full() {
-                socket.flush().await?;
-            }
+            outlet.make_room().await?;
         }
         Ok(None)
     }

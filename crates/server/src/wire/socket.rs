@@ -29,7 +29,7 @@ const HEADER_BYTES: usize = 5;
 const READ_BYTES: usize = 8 << 10;
 /// The most that is read ahead of the running statement, and the largest piece in which `COPY` data is passed on.
 const READ_AHEAD_BYTES_MAX: usize = 256 << 10;
-const OUTPUT_BYTES_MAX: usize = 64 << 10;
+pub const OUTPUT_BYTES_MAX: usize = 64 << 10;
 /// A client that does not take that much in this time has stalled.
 const STALL: Duration = Duration::from_millis(200);
 

@@ -187,6 +187,13 @@ fn key_of(parent: &Entry, written: &[Name], is_enforced: bool) -> Result<Vec<Id>
 
 /// Fails unless a table's types and rows suit the constraint. The table that is `being_altered` is not yet the transaction's.
 pub(super) async fn validate(call: &Call, table: &Entry, constraint: &Constraint, being_altered: &Entry) -> Result<()> {
+    if constraint.key_kind().is_some() && constraint.is_enforced {
+        let positions = table.constrained().positions(&constraint.columns);
+        if let Some(ty) = positions.into_iter().map(|at| table.table.columns[at].ty).find(|ty| !ty.is_comparable()) {
+            let message = format!("data type {ty} has no default operator class for access method \"btree\"");
+            return Err(Error::new(Code::UNKNOWN_OBJECT, message).with_hint("A key needs equality, which jsonb has."));
+        }
+    }
     if let Rule::References { parent, key, .. } = &constraint.rule {
         let parent = match parent.id == being_altered.id {
             true => Some(being_altered.constrained()),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use exact::{Code, Coercion, Column, Error, Expr, Result};
+use exact::{Code, Column, Error, Expr, Result};
 use language::{CheckText, Name, Privilege};
 use statement::{Call, Scope};
 use tables::{Entry, Id, Rule};
@@ -50,9 +50,10 @@ pub(crate) async fn refit(call: &Call, old: &Entry, entry: Entry, retyped: &[Id]
     for constraint in &mut all {
         let Rule::Check { text, condition, dates } = &mut constraint.rule else { continue };
         if is_retyped(&constraint.columns) {
-            let check = CheckText::stored(text, *dates);
+            let (nothing, positions) = (Scope::default(), before.positions(retyped));
+            let binder = call.binder(&nothing).with_dates(*dates);
+            let check = CheckText::stored(text, *dates).before_retyping(binder, &old.table, &positions)?;
             (constraint.columns, constraint.rule) = bound_check(call, &entry, &check, constraint.is_enforced)?;
-            check_literals_stay(call, &constraint.name, &check, [old, &entry])?;
         } else {
             let moved = |column: &Column| after.table.column(after.positions(&[before.columns[column.id as usize]])[0]);
             condition.replace(&mut |part| if let Expr::Column(it) = part { Some(moved(it).into()) } else { None });
@@ -72,26 +73,6 @@ pub(crate) async fn refit(call: &Call, old: &Entry, entry: Entry, retyped: &[Id]
         }
     }
     Ok(entry)
-}
-
-/// In PostgreSQL a quoted literal keeps the type that it first had, and here it takes that of its column now.
-fn check_literals_stay(call: &Call, name: &str, check: &CheckText, versions: [&Entry; 2]) -> Result<()> {
-    let (scope, dates) = (Scope::default(), check.dates.unwrap_or(call.dates));
-    let [before, after] = versions.map(|entry| check.quoted(call.binder(&scope).with_dates(dates), &entry.table));
-    let (before, after) = (before?, after?);
-    let stays = |(old, new): (&Expr, &Expr)| {
-        let [from, to] = [old, new].map(|literal| literal.ty().undeclared());
-        let is_widened = !from.is_string() && from.coercion(to) == Some(Coercion::Implicit);
-        let widened = || old.literal()?.cast(old.ty(), new.ty()).ok();
-        from == to || (is_widened && widened().as_ref() == new.literal())
-    };
-    if before.len() == after.len() && before.iter().zip(&after).all(stays) {
-        return Ok(());
-    }
-    Err(Error::unsupported(format_args!(
-        "a change of type that gives a literal of constraint \"{name}\" another meaning"
-    ))
-    .with_hint("Drop the constraint, and add it again as it is meant for the new type."))
 }
 
 /// The tables that a `TRUNCATE` of these empties. It leaves no row without its parent.

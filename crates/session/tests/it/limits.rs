@@ -85,6 +85,24 @@ async fn a_change_whose_lookups_do_not_fit_goes_in_lots_and_meets_no_row_twice()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_change_in_lots_keeps_restrict_and_returns_its_rows() {
+    let node = Node::start_with(|options| options.memory_bytes = LITTLE_MEMORY_BYTES).await;
+    let mut client = node.client();
+    client.numbers("b", "BY (n)", 60_000, |n| n).await;
+    client
+        .run("CREATE TABLE a (id bigint PRIMARY KEY, parent bigint REFERENCES a ON DELETE RESTRICT, fee bigint)")
+        .await;
+    client.run("INSERT INTO a SELECT n FROM b WHERE n > 0").await;
+    // Another row takes the key 5, and refers to it.
+    let merge = "MERGE INTO a USING b ON id = n WHEN MATCHED AND n = 5 THEN DELETE WHEN MATCHED THEN UPDATE SET fee = k
+        WHEN NOT MATCHED THEN INSERT VALUES (5, 5)";
+    assert_eq!(client.code(merge).await, "23503");
+    assert_eq!(client.run(&merge.replace("(5, 5)", "(5, 6)")).await, "MERGE 60000");
+    let returned = client.run("UPDATE a SET fee = k + 1 FROM b WHERE id = n RETURNING fee - n").await;
+    assert_eq!(returned, ["1"; 59_999].join("\n"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_new_values_of_a_change_may_take_over_half_of_the_memory_for_results() {
     let node = Node::start_with(|options| options.memory_bytes = LITTLE_MEMORY_BYTES).await;
     let mut client = node.client();

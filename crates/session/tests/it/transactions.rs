@@ -254,3 +254,44 @@ async fn a_capture_that_commits_after_the_snapshot_is_listed_as_running() {
     bob.run("COMMIT").await;
     assert_eq!(bob.run(look).await, "c|committed");
 }
+
+#[tokio::test]
+async fn a_serializable_copy_checks_the_schemas_that_it_has_looked_in() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE SCHEMA empty; CREATE SCHEMA sales; CREATE TABLE sales.calls (id integer)").await;
+    client.run("SET search_path = empty, sales, public; SET default_transaction_isolation = serializable").await;
+    assert_eq!(client.copy("COPY calls FROM STDIN", "1\n2\n").await, Ok(2));
+}
+
+#[tokio::test]
+async fn a_serializable_transaction_has_read_what_decided_a_constraint_for_it() {
+    let node = Node::start().await;
+    let (mut ann, mut bob) = (node.client(), node.client());
+    let tables = "DROP TABLE IF EXISTS contracts, plans, log; CREATE TABLE plans (id int PRIMARY KEY); INSERT INTO plans VALUES (1), (2);
+        CREATE TABLE contracts (plan int REFERENCES plans); CREATE TABLE log (n int)";
+    let sign = "INSERT INTO contracts VALUES (2)";
+    for (look, is_undone, other, outcome) in [
+        ("WHAT IF (DELETE FROM plans WHERE id = 2) TABLE plans", false, sign, "40001"),
+        ("DELETE FROM plans WHERE id = 2", true, sign, "40001"),
+        ("INSERT INTO contracts VALUES (3)", true, "INSERT INTO plans VALUES (3)", "40001"),
+        ("INSERT INTO plans VALUES (1)", true, "DELETE FROM plans", "40001"),
+        ("CREATE TABLE copied (LIKE plans INCLUDING ALL)", false, "ALTER TABLE plans ADD CHECK (id > 0)", "40001"),
+        // The commit checks this again.
+        (
+            "INSERT INTO plans VALUES (3); SAVEPOINT later; ROLLBACK TO later",
+            false,
+            "INSERT INTO plans VALUES (4)",
+            "COMMIT",
+        ),
+    ] {
+        ann.run(&format!("{tables}; BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s")).await;
+        _ = ann.try_run(look).await;
+        if is_undone {
+            ann.run("ROLLBACK TO s").await;
+        }
+        ann.run("INSERT INTO log VALUES (1)").await;
+        bob.run(other).await;
+        assert_eq!(ann.try_run("COMMIT").await.unwrap_or_else(|error| error.code.as_str().into()), outcome, "{look}");
+    }
+}

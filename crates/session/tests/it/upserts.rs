@@ -126,12 +126,75 @@ async fn returning_gives_a_row_once_if_its_partners_do_not_matter() {
 }
 
 #[tokio::test]
-async fn returning_refuses_a_row_with_several_partners_and_changes_nothing() {
+async fn returning_shows_the_partner_that_the_write_has_taken() {
     let node = Node::start().await;
     let mut client = node.client();
-    client.run("CREATE TABLE t AS SELECT 1 AS n").await;
-    assert_eq!(client.code("UPDATE t SET n = m FROM (VALUES (2), (3)) s (m) RETURNING n").await, "0A000");
-    assert_eq!(client.run("TABLE t").await, "1");
+    client.run("CREATE TABLE t AS SELECT 1 AS n, 'x' AS word FROM generate_series(1, 2)").await;
+    let partners = "(VALUES (3, 'a'), (2, 'b')) s (m, name)";
+    for returned in ["n, m, name", "n, (SELECT m), name"] {
+        let rows = client.run(&format!("UPDATE t SET n = m, word = name FROM {partners} RETURNING {returned}")).await;
+        assert_eq!(rows, client.run("SELECT n, n, word FROM t").await);
+    }
+    let deleted = client.run(&format!("DELETE FROM t USING {partners} RETURNING m, name")).await;
+    assert!(["3|a\n3|a", "2|b\n2|b"].contains(&&*deleted), "{deleted}");
+}
+
+#[tokio::test]
+async fn returning_runs_no_subquery_of_its_statement_again() {
+    agrees_with_postgresql(
+        "CREATE TABLE calls (id int, plan int, kind text, charge numeric, minutes float8)
+        INSERT INTO calls VALUES (1, 1, 'voice', 2, 0.5), (2, 1, 'data', 3.0, 0.25), (3, 2, 'text', 4, 2)
+        CREATE TABLE plans (plan int CHECK (plan > 0), kinds text, minutes float8, doc json DEFAULT '{}')
+        INSERT INTO plans VALUES (1)
+        UPDATE plans SET minutes = (SELECT sum(minutes) FROM calls) RETURNING *
+        UPDATE plans SET kinds = c.kind FROM (SELECT DISTINCT ON (plan) * FROM calls ORDER BY plan, id) c WHERE c.plan = plans.plan RETURNING *, to_jsonb(c)
+        UPDATE plans SET kinds = (SELECT string_agg(kind, ',' ORDER BY kind) FROM calls WHERE calls.plan = plans.plan) RETURNING kinds
+        UPDATE plans SET plan = 2 RETURNING *, to_jsonb(plans), (SELECT max(kind) FROM calls WHERE calls.plan = plans.plan), NULL, interval '1 day' * plan
+        UPDATE plans SET plan = plan - 2 RETURNING 1 / plan
+        INSERT INTO plans VALUES (0) RETURNING 1 / plan
+        UPDATE plans SET plan = 3 WHERE false RETURNING (SELECT id FROM calls)
+        UPDATE plans SET plan = 3 RETURNING (SELECT id FROM calls)
+        DELETE FROM calls WHERE id IN (SELECT id FROM (SELECT *, row_number() OVER (PARTITION BY plan ORDER BY id) FROM calls) c WHERE row_number > 1) RETURNING *
+        DELETE FROM calls WHERE id > 2 AND 6 / (id - 1) = 3 RETURNING 'gone', (SELECT count(*) FROM calls)
+        SELECT * FROM calls, plans",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn an_insert_returns_its_rows_in_the_order_proposed() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut script =
+        "CREATE TABLE t (id int UNIQUE, n int)\nCREATE TABLE s AS SELECT generate_series(0, 30) AS m\n".to_owned();
+    for round in 0..20 {
+        let mut rows = Vec::from_iter((0..30).map(|id| format!("({id}, {round})")));
+        rows.shuffle(&mut random);
+        rows.truncate(8);
+        let action = ["NOTHING", "UPDATE SET n = excluded.n", "UPDATE SET n = 0 WHERE t.id % 3 > 0"]
+            .choose(&mut random)
+            .unwrap();
+        let returned = ["*", "id, (SELECT count(*) FROM s WHERE m < id)"].choose(&mut random).unwrap();
+        script +=
+            &format!("INSERT INTO t VALUES {} ON CONFLICT (id) DO {action} RETURNING {returned}\n", rows.join(", "));
+    }
+    script += "INSERT INTO t SELECT m, 0 FROM s ORDER BY m DESC ON CONFLICT (id) DO UPDATE SET n = 1 RETURNING id";
+    agrees_with_postgresql(&script).await;
+}
+
+#[tokio::test]
+async fn copy_sends_the_rows_of_a_change() {
+    let node = Node::start().await;
+    let (mut client, mut ada) = (node.client(), node.client_as("ada", Role::Analyst));
+    client.run("CREATE TABLE t (n int, word text); CREATE VIEW v AS SELECT 2 AS m").await;
+    let insert = "COPY (INSERT INTO t VALUES (1, 'a,b'), (2, NULL) RETURNING *) TO STDOUT (FORMAT csv, HEADER)";
+    assert_eq!(ada.code(insert).await, "42501");
+    assert_eq!(client.run(insert).await, "n,word\n1,\"a,b\"\n2,\n");
+    assert_eq!(client.run("COPY (UPDATE t SET n = 3 FROM v WHERE n = m RETURNING n, m) TO STDOUT").await, "3\t2\n");
+    assert_eq!(client.run("COPY (DELETE FROM t WHERE n = 1 RETURNING word) TO STDOUT").await, "a,b\n");
+    for refused in ["COPY (DELETE FROM t) TO STDOUT", "COPY (DELETE FROM t RETURNING n) TO '/t.csv'"] {
+        assert_eq!(client.code(refused).await, "0A000");
+    }
+    assert_eq!(client.run("SELECT n FROM t").await, "3");
 }
 
 #[tokio::test]

@@ -53,7 +53,7 @@ impl Http {
         (status, serde_json::from_str(&body).unwrap())
     }
 
-    fn sql(&self, body: Value) -> (u16, Value) {
+    pub fn sql(&self, body: Value) -> (u16, Value) {
         self.post(&self.address, "application/json", &body)
     }
 }

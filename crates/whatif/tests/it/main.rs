@@ -66,6 +66,7 @@ mod random_views;
 mod raw;
 mod refresh;
 mod relaxed_sql;
+mod replies;
 mod revocations;
 mod rights;
 mod rosters;

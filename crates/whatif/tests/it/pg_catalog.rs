@@ -86,3 +86,13 @@ fn it_shows_constraints_as_postgresql_does() {
         assert!(!theirs.is_empty() && ours == theirs, "{query}\n{ours:?}\nPostgreSQL:\n{theirs:?}");
     }
 }
+
+#[test]
+fn a_default_is_listed_in_a_form_that_makes_the_same_column() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let table = "CREATE TABLE t (tags varchar(5)[] DEFAULT '{}', since timestamptz DEFAULT DATE '2026-02-01')";
+    let query =
+        "SELECT column_default FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position";
+    let listed = service.connect(0).unwrap().execute(&format!("{table}; {query}")).unwrap().rows.concat();
+    assert_eq!(listed, ["'{}'::character varying[]", "'2026-02-01'::date"].map(|text| Some(text.to_owned())));
+}

@@ -84,15 +84,14 @@ impl Supposed<'_> {
                 }
             }
         }
-        if self.own_name(on.table.id).is_some() {
-            return Ok(true);
+        // Otherwise anybody could give herself the keys, by a capture of the child, or keep them after a `REVOKE`.
+        let Some(owner) = call.authority.now(&found.entry.owner).await? else { return Ok(false) };
+        let owners = call.asking_for(owner);
+        if let Some(name) = self.own_name(on.table.id) {
+            return Ok(owners.may_tell_of_rows(&found.entry, name).await);
         }
-        // Otherwise anybody could give herself the keys, by a capture of the child.
-        let owner = call.authority.now(&found.entry.owner).await?;
-        let Some((owner, parent)) = owner.zip(call.transaction.linked(&link_to(on.table)).await?) else {
-            return Ok(false);
-        };
-        Ok(call.asking_for(owner).may_read_now(&parent.entry).await)
+        let Some(parent) = call.transaction.linked(&link_to(on.table)).await? else { return Ok(false) };
+        Ok(owners.may_read_now(&parent.entry).await)
     }
 }
 

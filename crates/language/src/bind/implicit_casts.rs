@@ -1,0 +1,187 @@
+//! Writing a `CHECK`'s implicit casts out, before one of its columns gets another type.
+//!
+//! PostgreSQL keeps a condition with the casts that the columns' first types called for, and binds that again:
+//!
+//! ```text
+//! round(seconds) / 2 <> 1        round(seconds::double precision) / 2::double precision <> 1::double precision
+//! ```
+//!
+//! So the condition still rounds half to even once `seconds` is a `numeric`. We keep a text, and so add those casts to the text.
+
+use std::ops::ControlFlow;
+
+use exact::{Error, Result, Type, Value};
+use sqlparser::ast::{self, VisitMut, VisitorMut};
+
+use super::Binder;
+use super::character::TextType;
+use super::scope::{Clause, Scope};
+use super::typing::Operand;
+use crate::{Table, parse, quote, string_literal};
+
+impl Binder<'_> {
+    /// The condition's text with the implicit casts around the table's columns at these positions.
+    pub(crate) fn with_implicit_casts(&mut self, text: &str, table: &Table, retyped: &[usize]) -> Result<String> {
+        let mut condition = parse::expression(text)?;
+        self.typing.quoted = Some(Default::default());
+        self.check_of_row(&condition, table, true)?;
+        let (writer, mut has_changed) = (CastWriter { binder: self, table, retyped }, false);
+        _ = ast::visit_expressions_mut(&mut condition, |parent| {
+            has_changed |= writer.cast_operands(parent);
+            ControlFlow::<()>::Continue(())
+        });
+        if !has_changed {
+            return Ok(text.to_owned());
+        }
+        let condition = with_own_quotes(condition);
+        let printed = condition.to_string();
+        if parse::expression(&printed).is_ok_and(|again| with_own_quotes(again) == condition) {
+            return Ok(printed);
+        }
+        Err(Error::unsupported("a change of type under this CHECK")
+            .with_hint("Drop the constraint, and add it again as it is meant for the new type."))
+    }
+}
+
+struct CastWriter<'a, 'b> {
+    /// It has bound the whole condition, and noted the types of its quoted literals.
+    binder: &'a Binder<'b>,
+    table: &'a Table,
+    retyped: &'a [usize],
+}
+
+impl CastWriter<'_, '_> {
+    /// Absent for a part that means nothing by itself, such as a row.
+    fn bound(&self, part: &ast::Expr) -> Option<Operand> {
+        let mut binder = self.binder.another();
+        binder.declarations.set_text_types(self.table, |position| self.table.column(position));
+        let row = Scope::of_table(&self.table.name, self.table);
+        binder.within(row, Clause::Plain("check constraints"), |binder| binder.operand(part)).ok()
+    }
+
+    /// Tells whether it has added a cast.
+    fn cast_operands(&self, parent: &mut ast::Expr) -> bool {
+        let is_row = matches!(parent, ast::Expr::Tuple(_));
+        let is_retyped = |column: &exact::Column| self.retyped.contains(&(column.id as usize));
+        let whole = match self.bound(parent) {
+            _ if matches!(parent, ast::Expr::Cast { .. } | ast::Expr::Nested(_)) => return false,
+            Some(Operand::Typed(whole)) if whole.columns().iter().any(is_retyped) => Some(whole),
+            _ if is_row => None,
+            _ => return false,
+        };
+        let mut operands = vec![];
+        each_operand(parent, |operand| operands.push(self.bound(operand)));
+        let types = Vec::from_iter(operands.iter().flatten().filter_map(Operand::ty));
+        // An operator or a function converts numbers to the type of its result, and a comparison to that of its widest side.
+        let number = match whole.as_ref().map(exact::Expr::ty) {
+            Some(Type::Bool) => types.into_iter().filter(|ty| width(*ty) > 0).max_by_key(|ty| width(*ty)),
+            result => result,
+        };
+        let is_varchar = |column: &exact::Column| {
+            let own = &self.table.columns[column.id as usize];
+            column.ty == Type::Text && TextType::of(own, own.max_chars) == TextType::Varchar
+        };
+        let implied = |operand: &Option<Operand>| match operand.as_ref()? {
+            Operand::Untyped(literal) => Some(self.binder.typing.quoted.as_ref()?.get(&literal.position)?.ty()),
+            Operand::Typed(exact::Expr::Column(column)) if is_varchar(column) => Some(Type::Text),
+            Operand::Typed(value) => {
+                number.filter(|number| (1..width(*number)).contains(&width(value.ty()))).map(|number| {
+                    if number.is_float() && whole.as_ref().is_some_and(|it| it.ty() == Type::Bool) {
+                        Type::Float8
+                    } else {
+                        number
+                    }
+                })
+            }
+        };
+        let mut casts = Vec::from_iter(operands.iter().map(implied));
+        // The binder knows better where a place takes its operand as it is, as does that of 2 in `round(x, 2)`.
+        let keeps_meaning = |casts: &[Option<Type>]| {
+            let Some(whole) = &whole else { return true };
+            let Some(Operand::Typed(cast)) = self.bound(&with_casts(parent, casts)) else { return false };
+            // Beside a `character`, a `varchar` is compared as one of those.
+            let has_character = || operands.iter().flatten().filter_map(Operand::ty).any(Type::is_character);
+            cast.ty().undeclared() == whole.ty().undeclared()
+                && (!casts.contains(&Some(Type::Text))
+                    || !has_character()
+                    || cast.simplify().ok() == whole.clone().simplify().ok())
+        };
+        if !keeps_meaning(&casts) {
+            let mut kept = vec![None; casts.len()];
+            for (place, cast) in casts.into_iter().enumerate().filter(|(_, cast)| cast.is_some()) {
+                kept[place] = cast;
+                kept[place] = cast.filter(|_| keeps_meaning(&kept));
+            }
+            casts = kept;
+        }
+        *parent = with_casts(parent, &casts);
+        casts.iter().any(Option::is_some)
+    }
+}
+
+/// A number is converted implicitly to a type of a greater width. Other values have none.
+fn width(ty: Type) -> u8 {
+    [ty.is_integer(), ty.is_numeric(), ty.is_float()]
+        .iter()
+        .zip(1..)
+        .find(|(is_it, _)| **is_it)
+        .map_or(0, |(_, width)| width)
+}
+
+/// With each of its operands cast to the type that is given for it.
+fn with_casts(parent: &ast::Expr, casts: &[Option<Type>]) -> ast::Expr {
+    let (mut parent, mut casts) = (parent.clone(), casts.iter());
+    each_operand(&mut parent, |operand| {
+        let Some(Some(ty)) = casts.next() else { return };
+        let mut cast = parse::expression(&Value::Null.to_sql(ty.undeclared())).expect("every type has a name");
+        let ast::Expr::Cast { expr, .. } = &mut cast else { unreachable!("NULL is written with a cast") };
+        **expr = match operand.clone() {
+            simple @ (ast::Expr::Identifier(_) | ast::Expr::Value(_) | ast::Expr::Nested(_)) => simple,
+            other => ast::Expr::Nested(Box::new(other)),
+        };
+        *operand = cast;
+    });
+    parent
+}
+
+/// Visits the expressions that stand directly in this one.
+fn each_operand(parent: &mut ast::Expr, visit: impl FnMut(&mut ast::Expr)) {
+    struct Operands<F> {
+        depth: usize,
+        visit: F,
+    }
+    impl<F: FnMut(&mut ast::Expr)> VisitorMut for Operands<F> {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<()> {
+            self.depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+            self.depth -= 1;
+            if self.depth == 1 {
+                (self.visit)(expr);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    _ = parent.visit(&mut Operands { depth: 0, visit });
+}
+
+/// `sqlparser` would not double a quote that follows a backslash or another quote, so names and strings are quoted here.
+fn with_own_quotes(mut condition: ast::Expr) -> ast::Expr {
+    _ = ast::visit_expressions_mut(&mut condition, |part| {
+        match part {
+            ast::Expr::Identifier(name) if name.quote_style.is_some() => *name = ast::Ident::new(quote(&name.value)),
+            ast::Expr::Value(literal) => {
+                if let ast::Value::SingleQuotedString(text) = &literal.value {
+                    literal.value = ast::Value::Placeholder(string_literal(text));
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    condition
+}

@@ -1,0 +1,52 @@
+//! What is computed for several plans, captures or points does not depend on the order in which its rows are read.
+
+use crate::node::{Client, Node};
+
+/// Both customers have the same calls, and in the order of their rows only the sum of one keeps the small ones.
+async fn with_calls(node: &Node) -> Client {
+    let mut client = node.client();
+    let tables = "CREATE TABLE calls (customer int, minutes float8) DISTRIBUTED REPLICATED;
+        INSERT INTO calls VALUES (1, 1e16), (1, 1), (1, 1), (2, 1), (2, 1), (2, 1e16);
+        CREATE VIEW used AS SELECT customer, sum(minutes) AS total FROM calls GROUP BY customer;
+        CREATE TABLE bills AS SELECT generate_series(1, 2) AS id, 0 AS fee";
+    client.run(tables).await;
+    client
+}
+
+#[tokio::test]
+async fn each_clause_of_a_merge_meets_the_same_source() {
+    let node = Node::start().await;
+    let mut client = with_calls(&node).await;
+    for (source, on, when) in [
+        ("used", "false", "total > 1e16"),
+        ("(TABLE used ORDER BY total, customer DESC) used", "id = customer AND total = 1e16", "true"),
+        (
+            "(SELECT DISTINCT customer FROM calls) c",
+            "false",
+            "(SELECT total FROM used WHERE customer = c.customer) > 1e16",
+        ),
+    ] {
+        let merge = format!(
+            "BEGIN; MERGE INTO bills USING {source} ON {on} WHEN MATCHED THEN DELETE
+            WHEN NOT MATCHED AND {when} THEN INSERT VALUES (customer, 1) WHEN NOT MATCHED THEN INSERT VALUES (customer, 10);
+            SELECT sum(fee) FROM bills"
+        );
+        assert_eq!(client.run(&merge).await, "2", "{merge}");
+        client.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn each_capture_and_point_of_a_scenario_meets_the_same_change() {
+    let node = Node::start().await;
+    let mut client = with_calls(&node).await;
+    for name in ["a", "b"] {
+        client.run(&format!("CREATE CAPTURE {name} AS SELECT sum(fee) AS fees FROM bills ALLOW (ALL)")).await;
+    }
+    let what_if = |fee| {
+        format!("WHAT IF (UPDATE bills SET fee = {fee} WHERE id IN (SELECT customer FROM used WHERE total > 1e16))")
+    };
+    let together = format!("{} SELECT a.fees, b.fees, (SELECT sum(fee) FROM bills) FROM a, b", what_if("1"));
+    assert_eq!(client.run(&together).await, "2|2|2");
+    assert_eq!(client.run(&format!("{} SWEEP $fee IN (1, 2) SELECT * FROM a", what_if("$fee"))).await, "1|2\n2|4");
+}

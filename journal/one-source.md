@@ -1,0 +1,31 @@
+# One value for a statement's source
+
+**The problem.** PostgreSQL computes a statement's source once. We computed it for each plan of a `MERGE`, again for `RETURNING`, and again for each capture and point of a scenario. Floats add up otherwise in another order, so a `MERGE` on three nodes left out 14,700 of 200,000 rows.
+
+We expected a `LIMIT` without an order to differ too. It does not: the binder already sorts every inner `LIMIT` by all its columns. Nor can a capture that is read differ, since captures refuse sums of floats. What is left are those sums, and which of 1.0 and 1.00 a window or a limit picks.
+
+## `MERGE` and scenarios
+
+The rule was first "compute it once, and keep the rows". That was not built.
+
+| Option | |
+|---|---|
+| Keep the source's rows | A `MERGE` may insert any number, so they would need files. And the source is not all: a subquery in `ON` or in a clause is run for several plans too. |
+| One plan for a `MERGE`, with a left join | Its insertions would pass through one node, and no longer stay in their shards. It does nothing for scenarios. |
+| Remember each subquery's rows for the statement | A sweep's points run different plans over the same sum, as under `HAVING sum(x) > $t`, and a long list of keys is read by each holder. Neither has rows to remember. |
+| Sum exactly, through the shortest decimals | No sort and no bound on memory. But 0.1 + 0.2 would be 0.3, which PostgreSQL gives in no order, and a numeric has no NaN. |
+| **Make the plans repeatable** | Chosen. It is what the copies of a `WITH` query already get: terms are added from the least up, and ties go by spelling. Every plan, node and retry then agrees, and nothing is kept. |
+
+**Cost.** Such a sum shuffles and sorts its terms, where a plain one adds them up in their shards, and the terms of one group must fit a node's memory. So one sum over some hundred million floats, which 0.6 answered, may now get `53200` in these statements; a cast to `numeric` avoids it. To keep the one row of an aggregate without keys would lift that, as a second mechanism.
+A `MERGE` with one plan that acts, and a scenario with one database, compute their source once and are left as they were.
+
+## `RETURNING`
+
+[It was a second query](upserts.md), since "an edit has lost the other tables of `FROM`". But an edit keeps whatever `SET` takes from them, as lookups. So the values of `RETURNING` are now bound in the plan of the change, and go through `edits::inlined` beside the new values. The same partner gives both. What comes out are functions of the stored row, and one scan of the old version under the edit's own condition gives the rows. A change in lots does that for each lot.
+
+That deleted both refusals, the count that found several partners, and the second reading of the other tables. Two details:
+
+- Where `RETURNING` has a subquery, the statement is run for the distinct rows that it changes. By keys, it would read all of the subquery's table for one row.
+- The rows are gathered before the constraints are checked. So an error among them is kept until the check has passed, which is PostgreSQL's order. One that a constant of `SET` causes, as in `SET n = 0 RETURNING 1 / n`, still comes before a constraint's.
+
+An `INSERT` has its rows in memory. Each carries its place, and `RETURNING` is sorted by that.
