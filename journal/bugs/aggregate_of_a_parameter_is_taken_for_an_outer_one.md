@@ -1,14 +1,16 @@
 # A function whose body is `SELECT sum(k) FROM t`, for its parameter k, gets 0A000 when it is called with a column
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of 0.6 (a model)
 
-**How it showed.** As the title says; the script has the statements.
+**How it showed.** `SELECT total(id) FROM t` got `0A000` for a body `SELECT sum(k) FROM t`, while `total(5)` was answered.
 
 **Cause.** `Definition::scope` (crates/language/src/bind/inline.rs) makes parameters outer columns, so crates/language/src/bind/aggregate.rs takes the sum for
 the caller's.
 
-**Fix.** None yet.
+**Fix.** A parameter is no use of a column, so it does not decide whose aggregate it stands in. See [parameters](../parameters-are-not-columns.md).
 
-**Test.** `bugs/open/refused/aggregate_of_a_parameter_is_taken_for_an_outer_one.py`, which is expected to fail.
+**Test.** `a_name_is_a_column_then_a_row_and_then_a_parameter` in `whatif/tests/it/function_bodies.rs`.
+
+**Cost.** None.

@@ -1,14 +1,15 @@
 # A reader of a view lifts its filter on `to_jsonb(s)`, by having a column named `s` in the query around it
 
-State: open
+State: mended
 Class: security
 Found by: a tester of 0.6 (a model)
 
-**How it showed.** She gets the board's pay. PostgreSQL gives only her own row.
+**How it showed.** A view has `WHERE to_jsonb(s) @> …` over `salaries s`. Its reader puts a column `s` in a query around it, which lifts the filter and shows her the board's pay. A function of one column, such as `jsonb_array_elements(…) e`, could be replaced so too.
 
-**Cause.** `Writer::item_of_from` (crates/tables/src/write_out.rs) puts a view's text in its name's place, where it sees the columns of the query around it. The
-binder takes any column before a whole row.
+**Cause.** A view's text stood in its name's place as an ordinary subquery, and the binder takes any column in sight before a whole row.
 
-**Fix.** None yet.
+**Fix.** A view's query is [sealed](../seals.md), and is bound with no outer column or parameter in sight. Relaxed SQL writes such a row as `s.*`. An older capture over a view is in doubt if an outer column takes the name of a row in it.
 
-**Test.** `bugs/open/security/outer_column_replaces_a_views_whole_row.py`, which is expected to fail.
+**Test.** `a_view_gives_its_own_rows_anywhere` in `whatif/tests/it/definitions.rs`, `golden/definitions_are_sealed.slt`, and a test in `relaxed_sql.rs`.
+
+**Cost.** 15 bytes for each view that is written out. The first refresh of an older capture that has views and `WHY NOT` is a full one.

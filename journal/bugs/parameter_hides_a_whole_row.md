@@ -1,13 +1,15 @@
 # `to_jsonb(customer)` in a function with the parameter `customer` gives the argument, and not the row of `customers customer`
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
-**How it showed.** As the title says; the script has the statements.
+**How it showed.** `to_jsonb(customer)` over `customers customer` gave the argument of the parameter `customer`, and not the row.
 
 **Cause.** `Definition::scope` (crates/language/src/bind/inline.rs) makes parameters outer columns, and any column goes before a whole row.
 
-**Fix.** None yet.
+**Fix.** A name is a column, else a relation's row, else a parameter. See [parameters](../parameters-are-not-columns.md).
 
-**Test.** `bugs/open/wrong/parameter_hides_a_whole_row.py`, which is expected to fail.
+**Test.** `a_name_is_a_column_then_a_row_and_then_a_parameter` in `whatif/tests/it/function_bodies.rs`.
+
+**Cost.** A body such as `SELECT … FROM customer WHERE id = customer`, which PostgreSQL refuses, used to get the parameter. It now gets `0A000`, with a hint.

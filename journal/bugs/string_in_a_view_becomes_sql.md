@@ -1,14 +1,15 @@
 # A user who may read only the view `staff` reads the column that it hides, through a string in a temporary view of her own
 
-State: open
+State: mended
 Class: security
 Found by: a tester of 0.6 (a model)
 
 **How it showed.** Her string comes back with the boss's pay in it.
 
-**Cause.** `with_literals_as_stored` (crates/language/src/stored_literal.rs) puts a stored string between dollar tags for a reader in another zone, and does not
-ask whether the string has that tag in it. `Check::texts` (crates/session/src/access/needs.rs) then exempts the lent table by its name, for the whole statement.
+**Cause.** `with_literals_as_stored` put a stored string between dollar tags for a reader in another zone, and did not ask whether the string had that tag in it. The SQL that came out of the string then read a table which another view in the statement had lent. It ran with the rights of whoever read the view, so also with an administrator's.
 
-**Fix.** None yet.
+**Fix.** A tag is lengthened until the string lacks it. The result is tokenized again, and must have the tokens that it had, or the statement fails with an internal error. So a mistake of this kind that is still unknown cannot run either. See [seals](../seals.md).
 
-**Test.** `bugs/open/security/string_in_a_view_becomes_sql.py`, which is expected to fail.
+**Test.** `any_string_comes_back_unchanged_in_every_zone` in `whatif/tests/it/definitions.rs`.
+
+**Cost.** A text in which a literal gets a tag is tokenized once more.

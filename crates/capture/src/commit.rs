@@ -218,8 +218,9 @@ fn check_may_create(call: &Call, from: &Making, or_replace: bool, current: Optio
 fn has_passed(current: &Entry, old: Option<&Entry>, tables: &[PinnedTable]) -> bool {
     let (Some(now), before) = (current.origin(), old.and_then(Entry::origin)) else { return false };
     // Views have no versions to compare.
+    let words = |origin: &Origin| language::without_seals(&origin.over_tables);
     let has_other_views = now.over_tables != now.definition
-        && before.is_none_or(|before| before.captured_at != now.captured_at && before.over_tables != now.over_tables);
+        && before.is_none_or(|before| before.captured_at != now.captured_at && words(before) != words(now));
     let reaches = |a: &PinnedTable, b: &PinnedTable| a.id == b.id && a.in_lake == b.in_lake && a.number >= b.number;
     let is_later = |theirs: &PinnedTable| {
         tables.iter().any(|ours| ours.id == theirs.id || ours.name == theirs.name)

@@ -144,7 +144,7 @@ impl TableColumn {
     /// was set, and all else is computed in the writer's time zone.
     pub fn default_under(&self, dates: Dates) -> Result<Value> {
         let text = match (&self.zoned_default, &self.uncast_default) {
-            (Some((text, written)), _) => crate::with_literals_as_stored(text, *written, dates),
+            (Some((text, written)), _) => crate::with_literals_as_stored(text, *written, dates)?,
             (None, Some((moment, ty))) if [*ty, self.ty].contains(&Type::Timestamptz) => moment.to_sql(*ty),
             _ => return Ok(self.default.clone()),
         };

@@ -79,7 +79,7 @@ impl AsStored {
 
     /// A text as it was before [`AsStored::around`] was applied to any of its items.
     pub fn plainly_in(text: &str) -> String {
-        let text = &crate::without_definitions(text.to_owned());
+        let text = &crate::without_definitions(crate::without_seals(text));
         let mut tokens = if text.contains(END) { raw_tokens(text).unwrap_or_default() } else { vec![] };
         tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
         let end = |at: usize| Some(tokens.get(at)?.span.end.column as u32);

@@ -231,8 +231,9 @@ pub fn stands_for(given: &str, captured: &str) -> bool {
     given == captured || (captured.starts_with(&quote(WITHHELD)) && heading(given) == heading(captured))
 }
 
-/// The definitions that a text's own calls have been given, each as it is written there.
+/// The definitions that a text's own calls have been given, each as it is written there but for its seals.
 pub fn definitions_in(text: &str) -> Vec<String> {
+    let text = &crate::without_seals(text);
     let written = |span: Range<u32>| String::from_iter(text.chars().skip(span.start as usize - 1).take(span.len()));
     spans_of_definitions(text).into_iter().map(|span| written(span).trim_end_matches([',', ' ']).to_owned()).collect()
 }

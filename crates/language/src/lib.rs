@@ -23,6 +23,7 @@ mod query;
 mod relaxable;
 mod rights;
 mod scenario;
+mod seal;
 mod statement;
 mod stored_literal;
 mod syntax;
@@ -36,8 +37,8 @@ pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::types::declared as declared_type;
 pub use bind::{
-    Argument, Binder, Declared, Mark, PROPOSED, Relations, Shown, Traceable, UniqueKey, column_name_of_type,
-    fallback_column_name, own_column_name, refuses_a_misreading,
+    Argument, Binder, Declared, Mark, PROPOSED, Relations, Report, Shown, Taken, Traceable, UniqueKey,
+    column_name_of_type, fallback_column_name, own_column_name, refuses_a_misreading,
 };
 pub use constraint::{CheckText, DropIndex, KeyKind, ReferenceOptions, WrittenConstraint, WrittenRule};
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
@@ -55,6 +56,7 @@ pub use query::{FEEDS_NOTHING, Field, Query, feeding_nothing};
 pub use relaxable::{Operator, OperatorKind, Relaxable, Wording, string_literal};
 pub use rights::{Annotate, Granted, MembershipChange, Object, PUBLIC, Privilege, PrivilegeChange};
 pub use scenario::{BoundChange, BoundMerge, BoundWrite, Change, Edit, Effect, JoinedChange, Returned, Scenario};
+pub use seal::{sealed, without_seals};
 pub use statement::{
     AlterCapture, Attribution, CloneCapture, Command, CopyFrom, CopyOptions, CopyTo, CreateCapture, CreateScenario,
     CreateTable, CreateView, CursorCommand, DropNames, Explain, Exploration, ForcedColumns, Format, Header, Kind,

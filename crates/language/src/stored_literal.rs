@@ -8,58 +8,79 @@
 //! ```
 //!
 //! That is the same string to SQL, and of no type yet. Where the two agree, the text stays as it is.
+//!
+//! The string is a user's, and must never become SQL. So its tag is one that it lacks, and the result is read again to prove that.
 
-use exact::{DateOrder, Dates, MemberType, TimeZone, Type};
+use exact::{DateOrder, Dates, Error, MemberType, Result, TimeZone, Type};
 use sqlparser::ast;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use crate::parse::SqlStrings;
 use crate::parse::tokens::{join_continued_strings, raw_tokens};
-use crate::syntax::{ANSWER_FUNCTIONS, start};
+use crate::syntax::start;
 use crate::{Rewritten, string_literal};
 
 const HEAD: &str = "stored_";
+/// Lengthens a tag, after its order of dates.
+const PADDING: char = 'x';
 
-/// A text that was written under some settings, as it has to be written for a reader with others.
-pub fn with_literals_as_stored(text: &str, written: Dates, reader: Dates) -> String {
+/// A statement that was written under some settings, as it has to be written for a reader with others. So too the statements of a
+/// scenario, as a string of `what_if` has them.
+pub fn with_literals_as_stored(text: &str, written: Dates, reader: Dates) -> Result<String> {
     let reader = reader.unambiguous();
     if written == reader {
-        return text.to_owned();
+        return Ok(text.to_owned());
     }
     let differs = |string: &str| {
         let mut parts = exact::array_members(string).into_iter().flatten().flatten().chain([string.to_owned()]);
         let types = [Type::Timestamptz, Type::Range(MemberType::Timestamptz)];
         parts.any(|part| types.iter().any(|&ty| written.read(&part, ty).ok() != reader.read(&part, ty).ok()))
     };
-    // For each open parenthesis, whether it has the arguments of `what_if` or its kin, which are SQL themselves.
-    let (mut open, mut is_after_call) = (vec![], false);
-    replace_tokens(text, |token| {
-        let is_call = matches!(token, Token::Word(word) if ANSWER_FUNCTIONS.contains(&&*word.value.to_lowercase()));
-        let follows_call = std::mem::replace(&mut is_after_call, is_call);
+    let mut tokens = tokens_of(text);
+    let (sql, mut replacements) = (SqlStrings::of(text, &tokens), vec![]);
+    for TokenWithSpan { token, span } in &mut tokens {
         let string = match token {
-            Token::LParen => return (open.push(follows_call), None).1,
-            Token::RParen => return (open.pop(), None).1,
             Token::SingleQuotedString(it) | Token::EscapedStringLiteral(it) | Token::UnicodeStringLiteral(it) => it,
-            Token::DollarQuotedString(it) if dates_in(it).is_none() => &it.value,
-            _ => return None,
+            Token::DollarQuotedString(it) if dates_in(it).is_none() => &mut it.value,
+            _ => continue,
         };
-        if open.last() == Some(&true) {
-            let inner = with_literals_as_stored(string, written, reader);
-            return (inner != *string).then(|| string_literal(&inner));
+        let span = start(*span)..span.end.column as u32;
+        if sql.has(span.start) {
+            let inner = with_literals_as_stored(string, written, reader)?;
+            if inner != *string {
+                replacements.push((span, string_literal(&inner)));
+                *token = Token::SingleQuotedString(inner);
+            }
+        } else if differs(string) {
+            let tag = tag_for(string, written);
+            replacements.push((span, format!("${tag}${string}${tag}$")));
+            *token =
+                Token::DollarQuotedString(ast::DollarQuotedString { value: std::mem::take(string), tag: Some(tag) });
         }
-        differs(string).then(|| format!("${0}${string}${0}$", tag(written)))
-    })
+    }
+    if replacements.is_empty() {
+        return Ok(text.to_owned());
+    }
+    let tagged = Rewritten::of_spans(text, replacements).text;
+    match tokens_of(&tagged).iter().map(|it| &it.token).eq(tokens.iter().map(|it| &it.token)) {
+        true => Ok(tagged),
+        false => Err(Error::internal("a stored text would change if its literals were given their time zone")),
+    }
 }
 
-/// The text as it is shown: with plain strings in the place of the tagged ones.
+/// The text as it is shown: without seals and definitions, and with plain strings in the place of the tagged ones.
 pub(crate) fn with_plain_literals(text: String) -> String {
-    let text = crate::without_definitions(text);
+    let text = crate::without_definitions(crate::without_seals(&text));
     if !text.contains(HEAD) {
         return text;
     }
-    replace_tokens(&text, |token| match token {
-        Token::DollarQuotedString(it) => dates_in(it).map(|_| string_literal(&it.value)),
+    let plain = |TokenWithSpan { token, span }| match token {
+        Token::DollarQuotedString(it) if dates_in(&it).is_some() => {
+            Some((start(span)..span.end.column as u32, string_literal(&it.value)))
+        }
         _ => None,
-    })
+    };
+    Rewritten::of_spans(&text, tokens_of(&text).into_iter().filter_map(plain).collect()).text
 }
 
 /// The settings under which a literal was written, if it tells them.
@@ -67,15 +88,20 @@ pub(crate) fn dates_of(literal: &ast::Value) -> Option<Dates> {
     if let ast::Value::DollarQuotedString(string) = literal { dates_in(string) } else { None }
 }
 
-fn tag(Dates { order, zone }: Dates) -> String {
+/// A tag that tells these settings, and is nowhere in the string.
+fn tag_for(string: &str, Dates { order, zone }: Dates) -> String {
     let spelled = |c: char| if c.is_ascii_alphanumeric() { c.to_string() } else { format!("_{:02x}", c as u32) };
     let order = if order == DateOrder::MonthFirst { 'm' } else { 'u' };
-    format!("{HEAD}{order}_{}", String::from_iter(zone.to_string().chars().map(spelled)))
+    let mut tag = format!("{HEAD}{order}_{}", String::from_iter(zone.to_string().chars().map(spelled)));
+    while string.contains(&tag) {
+        tag.insert(HEAD.len() + 1, PADDING);
+    }
+    tag
 }
 
 fn dates_in(string: &ast::DollarQuotedString) -> Option<Dates> {
     let mut parts = string.tag.as_ref()?.strip_prefix(HEAD)?.split('_');
-    let order = match parts.next()? {
+    let order = match parts.next()?.trim_end_matches(PADDING) {
         "m" => DateOrder::MonthFirst,
         "u" => DateOrder::Unambiguous,
         _ => return None,
@@ -89,12 +115,10 @@ fn dates_in(string: &ast::DollarQuotedString) -> Option<Dates> {
     Some(Dates { order, zone: TimeZone::parse(&zone).ok()? })
 }
 
-/// A text that has no tokens stays, to be refused by whoever parses it.
-fn replace_tokens(text: &str, mut replacement: impl FnMut(&Token) -> Option<String>) -> String {
+/// Without white space. A text that cannot be read has none, and stays to be refused by whoever parses it.
+fn tokens_of(text: &str) -> Vec<TokenWithSpan> {
     let tokens = raw_tokens(text).and_then(|mut tokens| join_continued_strings(&mut tokens).map(|()| tokens));
-    let tokens = tokens.into_iter().flatten().filter(|it| !matches!(it.token, Token::Whitespace(_)));
-    let replaced = |TokenWithSpan { token, span }| Some((start(span)..span.end.column as u32, replacement(&token)?));
-    Rewritten::of_spans(text, tokens.filter_map(replaced).collect()).text
+    tokens.into_iter().flatten().filter(|it| !matches!(it.token, Token::Whitespace(_))).collect()
 }
 
 #[cfg(test)]
@@ -105,13 +129,13 @@ mod tests {
     fn only_what_would_be_read_otherwise_is_tagged() {
         let written = Dates::from(TimeZone::parse("America/Port-au-Prince").unwrap());
         let text = "SELECT 'é', '2026-02-01 10:00+01' WHERE at IN ('2026-02-01', '{2026-02-02}')";
-        let tagged = with_literals_as_stored(text, written, Dates::default());
+        let tagged = with_literals_as_stored(text, written, Dates::default()).unwrap();
         let tags = raw_tokens(&tagged).unwrap().into_iter().filter_map(|it| match it.token {
             Token::DollarQuotedString(string) => dates_in(&string),
             _ => None,
         });
         assert_eq!(Vec::from_iter(tags), [written; 2]);
         assert_eq!(with_plain_literals(tagged), text);
-        assert_eq!(with_literals_as_stored(text, written, written), text);
+        assert_eq!(with_literals_as_stored(text, written, written).unwrap(), text);
     }
 }

@@ -1,7 +1,8 @@
 //! The mistakes of 0.6 and earlier versions that binding a capture's query again does not show. No I/O.
 
-use capture::Capture;
+use capture::{Capture, binder_of};
 use exact::Type;
+use language::CreateCapture;
 use tables::Origin;
 
 use crate::nanoseconds::read_from_lakes;
@@ -10,8 +11,10 @@ use crate::nanoseconds::read_from_lakes;
 type Mark = fn(&Capture, &Origin) -> bool;
 
 /// Each with the doubt that it gives.
-const MARKS: &[(Mark, &str)] =
-    &[(reads_a_lakes_structs, "it reads a lake's JSON, in which a widened field kept its old type")];
+const MARKS: &[(Mark, &str)] = &[
+    (reads_a_lakes_structs, "it reads a lake's JSON, in which a widened field kept its old type"),
+    (may_lack_a_seal, "one of its columns may have been taken for a row in a view"),
+];
 
 pub(crate) fn doubt(capture: &Capture, origin: &Origin) -> Option<&'static str> {
     MARKS.iter().find(|(has_mark, _)| has_mark(capture, origin)).map(|(_, doubt)| *doubt)
@@ -20,4 +23,11 @@ pub(crate) fn doubt(capture: &Capture, origin: &Origin) -> Option<&'static str> 
 /// No record tells which files were written before a field was widened.
 fn reads_a_lakes_structs(capture: &Capture, origin: &Origin) -> bool {
     !read_from_lakes(capture, origin, |ty| ty == Type::Jsonb).is_empty()
+}
+
+/// Its views were written out without seals, so its text still binds as it did.
+fn may_lack_a_seal(capture: &Capture, origin: &Origin) -> bool {
+    let report = |create| binder_of(origin, &capture.declaration.tables).report(&create);
+    origin.over_tables != origin.definition
+        && CreateCapture::parse(&origin.over_tables).and_then(report).is_ok_and(|report| report.has_hidden_row)
 }

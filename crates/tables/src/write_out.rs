@@ -73,7 +73,7 @@ impl Transaction {
         let Body::Scenario(NamedScenario { text, dates, .. }) = &scenario.body else {
             unreachable!("it is a scenario")
         };
-        let statement = with_literals_as_stored(&NamedScenario::statement(text), *dates, reader.dates);
+        let statement = with_literals_as_stored(&NamedScenario::statement(text), *dates, reader.dates)?;
         self.write_out_part(scenario, SCENARIO_HEAD, &statement, reader).await
     }
 
@@ -99,8 +99,9 @@ impl Transaction {
 
     /// Whether a named scenario's text is sure to need no writing out, which is quick to tell.
     pub async fn is_as_written(&self, scenario: &Entry, reader: Dates) -> Result<bool> {
-        if matches!(&scenario.body, Body::Scenario(it)
-            if !it.functions.is_empty() || with_literals_as_stored(&it.text, it.dates, reader) != it.text)
+        if let Body::Scenario(it) = &scenario.body
+            && let statement = NamedScenario::statement(&it.text)
+            && (!it.functions.is_empty() || with_literals_as_stored(&statement, it.dates, reader)? != statement)
         {
             return Ok(false);
         }
@@ -415,9 +416,9 @@ impl<'w> Writer<'w> {
         }
         self.transaction.note_read(name);
         view.refusal.clone().map_or(Ok(()), Err)?;
-        let query = with_literals_as_stored(&view.query, view.dates, self.reader.dates);
+        let query = with_literals_as_stored(&view.query, view.dates, self.reader.dates)?;
         let inner = Writer { mentions: Mention::all_within(&query)?, depth: self.depth + 1, within, is_asked, ..*self };
-        Ok(format!("({})", inner.write(&query, Some(entry)).await?.text))
+        Ok(language::sealed(&inner.write(&query, Some(entry)).await?.text))
     }
 }
 

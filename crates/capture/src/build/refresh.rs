@@ -4,7 +4,7 @@
 
 use dataflow::statistics;
 use exact::{Code, Dates, Error, Result};
-use language::{AlterCapture, CreateCapture, Definition, Mention, Name, Parameter, identifiers};
+use language::{AlterCapture, CreateCapture, Definition, Mention, Name, Parameter, identifiers, without_seals};
 use provenance::Size;
 use statement::{Call, Extent, Judge, Scope, User};
 use tables::{Entry, Found, Kind, Origin, Reader, WrittenOut};
@@ -117,7 +117,7 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
         call.transaction
             .write_out(&origin.definition, Reader::nobody(origin.dates))
             .await
-            .is_ok_and(|it| it.text.text == origin.over_tables)
+            .is_ok_and(|it| without_seals(&it.text.text) == without_seals(&origin.over_tables))
     };
     for pinned in &origin.tables {
         if tables.stored[&pinned.name].entry.version().is_some_and(|now| now.restructured_in > pinned.number)

@@ -78,7 +78,7 @@ impl Binder<'_> {
         self.typing.now.take_if(|_| !has_clock);
         self.declarations.set_text_types(table, |position| table.column(position));
         let row = Scope::of_table(&table.name, table);
-        self.within(row, Clause::Plain("check constraints"), |binder| binder.predicate(written, "CHECK"))
+        self.within(row, super::scope::CHECK, |binder| binder.predicate(written, "CHECK"))
     }
 
     /// What the statements mean to one capture, if none of them reads other tables.

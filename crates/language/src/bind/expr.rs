@@ -216,9 +216,14 @@ impl Binder<'_> {
     }
 
     fn column(&mut self, path: &[ast::Ident]) -> Result<Expr> {
+        if let Some((earlier, value)) = self.scopes.parameter(path)? {
+            return Ok(self.as_parameter(value.clone(), earlier));
+        }
         let value = self.scopes.column(path)?;
         self.switches.note_relation(&path[..path.len() - 1], &self.scopes);
         self.switches.note_name(path, &value, &self.scopes);
+        self.switches.note_scalar(path, &value, &self.scopes);
+        self.reporter.note_name(path, &value, &self.scopes);
         Ok(value)
     }
 

@@ -16,10 +16,11 @@ use super::query::rename;
 use super::relax::{Conjunct, InnerJoin, KeyEqualities, key_equalities, movable};
 use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find};
 use super::series::GENERATE_SERIES;
-use super::sets::returns_parts;
+use super::sets::{returns_parts, returns_records};
 use super::typing::{Typing, common_type};
 use crate::build::decorrelate::{Decorrelator, depends};
 use crate::limits::{MAX_RELATIONS, too_complex};
+use crate::seal::is_sealed;
 use crate::syntax::answer_name;
 use crate::{AsStored, Name, OperatorKind};
 
@@ -134,7 +135,7 @@ impl Binder<'_> {
 
     fn source(&mut self, source: &TableFactor, moved: MovedConjuncts) -> Result<(Plan, Scope)> {
         self.count_relation()?;
-        let (mut is_scalar, mut primary_key) = (false, None);
+        let (mut is_scalar, mut primary_key, mut stored) = (false, None, Vec::new());
         let (plan, name, mut columns, alias) = match source {
             TableFactor::Table { name: written, alias, args: None, sample: None, .. } => {
                 let name = Name::of_relation(written);
@@ -142,9 +143,12 @@ impl Binder<'_> {
                 let is_stored = named_by_with.is_none();
                 let (plan, columns) = named_by_with.map_or_else(|| self.scan(&name), Ok)?;
                 primary_key = self.relations.primary_key(&name.text).filter(|_| is_stored);
+                if is_stored {
+                    stored = self.reporter.note_scan(&name.text, &columns);
+                }
                 if is_stored && alias.is_none() {
                     let mut scope = Scope::of_named(&name, columns);
-                    scope.relations[0].primary_key = primary_key;
+                    (scope.relations[0].primary_key, scope.relations[0].stored) = (primary_key, stored);
                     return Ok((plan, scope));
                 }
                 (plan, Some(name), columns, alias)
@@ -162,7 +166,8 @@ impl Binder<'_> {
                 (plan, name.and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
-                let bind = |binder: &mut Self| binder.rows(subquery, Consumer::Query);
+                let rows = |binder: &mut Self| binder.rows(subquery, Consumer::Query);
+                let bind = |binder: &mut Self| if is_sealed(subquery) { binder.sealed(rows) } else { rows(binder) };
                 let rows = if *lateral { self.without_marks(bind)? } else { self.without_lateral(bind)? };
                 let columns = rows.columns();
                 self.subquery_outputs.extend(rows.outputs.iter().map(|output| output.column));
@@ -174,6 +179,7 @@ impl Binder<'_> {
                 let mut conditions = Vec::new();
                 let (plan, scope) =
                     self.joined(table_with_joins, MovedConjuncts { padded: false, to_where: &mut conditions })?;
+                stored = Vec::from_iter(scope.relations.iter().flat_map(|relation| &relation.stored).cloned());
                 (self.subqueries.filter(&mut self.builder, plan, conditions)?, None, scope.columns, alias)
             }
             TableFactor::Table {
@@ -187,6 +193,7 @@ impl Binder<'_> {
                 if super::inline::has_definitions(args) =>
             {
                 let (plan, columns) = self.inlined_in_from(args, alias.as_ref())?;
+                is_scalar = columns.len() == 1;
                 (plan, name.0.last().and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
             TableFactor::Table {
@@ -204,17 +211,20 @@ impl Binder<'_> {
                     own if returns_parts(own) => self.parts_in_from(own, args, *with_ordinality, alias.as_ref())?,
                     other => return Err(Error::unsupported(format_args!("function {other} in FROM")).at(name.position)),
                 };
-                is_scalar = columns.len() == 1;
+                is_scalar = columns.len() == 1 && !returns_records(&name.text);
                 (plan, Some(name), columns, alias)
             }
             _ => return Err(Error::unsupported("this kind of item in FROM")),
         };
         if let Some(alias) = alias {
             rename(columns.iter_mut().map(|(name, _)| name), alias)?;
+            if !alias.columns.is_empty() {
+                self.reporter.note_whole(&stored);
+            }
         }
         let mut scope = Scope::of(alias.as_ref().map(|alias| Name::of(&alias.name)).or(name), columns);
         if let Some(relation) = scope.relations.first_mut() {
-            (relation.is_scalar, relation.primary_key) = (is_scalar, primary_key);
+            (relation.is_scalar, relation.primary_key, relation.stored) = (is_scalar, primary_key, stored);
         }
         Ok((plan, scope))
     }
@@ -271,6 +281,9 @@ impl Binder<'_> {
             }
             _ => {
                 let names = merged_names(constraint, &scope, &right_scope);
+                for side in [&scope, &right_scope] {
+                    self.reporter.note_merged(side, &names, constraint == Some(&JoinConstraint::Natural));
+                }
                 let on;
                 (on, from_right) =
                     merge(&mut scope, right_scope, &names, kept, &mut self.declarations, &mut self.typing)?;

@@ -15,7 +15,7 @@ use sqlparser::ast::{self, VisitMut, VisitorMut};
 
 use super::Binder;
 use super::character::TextType;
-use super::scope::{Clause, Scope};
+use super::scope::{CHECK, Scope};
 use super::typing::Operand;
 use crate::{Table, parse, quote, string_literal};
 
@@ -56,7 +56,7 @@ impl CastWriter<'_, '_> {
         let mut binder = self.binder.another();
         binder.declarations.set_text_types(self.table, |position| self.table.column(position));
         let row = Scope::of_table(&self.table.name, self.table);
-        binder.within(row, Clause::Plain("check constraints"), |binder| binder.operand(part)).ok()
+        binder.within(row, CHECK, |binder| binder.operand(part)).ok()
     }
 
     /// Tells whether it has added a cast.

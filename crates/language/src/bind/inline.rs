@@ -9,6 +9,7 @@ use super::Binder;
 use super::aggregate::no_such_function;
 use super::call::plain_arguments;
 use super::order::Consumer;
+use super::parameters::Parameters;
 use super::scope::{Clause, Columns, Scope};
 use super::typing::Operand;
 use crate::build::decorrelate::{Decorrelator, SubqueryKind};
@@ -108,16 +109,6 @@ impl<'q> Definition<'q> {
         fit
     }
 
-    /// The values of its parameters under their names, and under their numbers.
-    fn scope(&self, values: &[Expr]) -> Scope {
-        let mut columns = Columns::new();
-        for (at, (parameter, value)) in self.signature.parameters.iter().zip(values).enumerate() {
-            let names = parameter.name.clone().into_iter().chain([format!("${}", at + 1)]);
-            columns.extend(names.map(|name| (name, value.clone())));
-        }
-        Scope::of(Some(Name { text: self.name.clone(), position: 0 }), columns)
-    }
-
     fn body(&self) -> Result<&'q ast::Expr> {
         self.refusal.clone().map_or(Ok(()), Err)?;
         self.body.ok_or_else(|| {
@@ -139,6 +130,16 @@ fn refusal_in<'q>(parts: impl Iterator<Item = &'q ast::Expr>) -> Option<Error> {
     let code: &[u8; 5] = code.as_bytes().try_into().ok()?;
     let error = Error::new(Code::new(code.iter().all(u8::is_ascii_alphanumeric).then_some(code)?), message);
     Some(Error { hint: Some(hint).filter(|hint| !hint.is_empty()), ..error }).filter(Signature::can_withhold_for)
+}
+
+/// The parameter that an argument names.
+fn name_of(argument: &FunctionArg) -> Option<&str> {
+    match argument {
+        FunctionArg::ExprNamed { name: ast::Expr::Identifier(name), .. } | FunctionArg::Named { name, .. } => {
+            Some(&name.value)
+        }
+        _ => None,
+    }
 }
 
 fn is_of(own: Type, ty: Type) -> bool {
@@ -176,13 +177,22 @@ impl Binder<'_> {
             return Err(super::series::set_outside_from("an expression"));
         }
         let of_arguments = Vec::from_iter(values.iter().flat_map(|value| self.subqueries.stand_ins(value)));
+        let identity = self.may_be_key_of_sets().then(|| {
+            let names = arguments.iter().filter_map(name_of).map(str::to_owned);
+            [name.clone(), format!("{} {values:?}", arguments.len())].into_iter().chain(names).collect()
+        });
         let value = self.value_of(&definition, values)?;
         let is_a_key = self.scopes.current().has_group_by;
-        let own = self.subqueries.stand_ins(&value).into_iter().filter(|stand_in| !of_arguments.contains(stand_in));
-        for (number, stand_in) in own.enumerate() {
-            self.subqueries.note_inlined(stand_in, is_a_key.then(|| format!("{number} {call}")));
+        let mut own = self.subqueries.stand_ins(&value);
+        own.retain(|stand_in| !of_arguments.contains(stand_in));
+        for (number, stand_in) in own.iter().enumerate() {
+            self.subqueries.note_inlined(*stand_in, is_a_key.then(|| format!("{number} {call}")));
         }
-        Ok(value)
+        // A body with a subquery is told apart by the text of its call.
+        Ok(match identity.filter(|_| own.is_empty()) {
+            Some(identity) => self.as_call(value, identity),
+            None => value,
+        })
     }
 
     /// A call in `FROM`, whose arguments may read the items to its left.
@@ -254,7 +264,7 @@ impl Binder<'_> {
     fn default_of(&mut self, definition: &Definition, at: usize) -> Result<Expr> {
         let parameters = &definition.signature.parameters;
         let written = definition.defaults[at + definition.defaults.len() - parameters.len()];
-        let default = self.apart(Scope::default(), Clause::Plain("a default"), |binder| binder.operand(written))?;
+        let default = self.apart(None, Clause::Plain("a default"), |binder| binder.operand(written))?;
         let mismatch = || {
             Error::new(Code::TYPE_MISMATCH, format!("argument of DEFAULT must be type {}", parameters[at].ty.name()))
         };
@@ -267,14 +277,22 @@ impl Binder<'_> {
         operand.ty().is_none_or(can_be).then(|| self.typing.cast(operand, (ty, None))).transpose()
     }
 
-    /// Binds something that sees no names but these. `WHY NOT` relaxes nothing in it. A signature does not tell a `varchar` from a `text`, so
+    /// Binds something that sees no names but these parameters. `WHY NOT` relaxes nothing in it. A signature does not tell a `varchar` from a `text`, so
     /// neither is known of what goes in or comes out.
-    fn apart<T>(&mut self, scope: Scope, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let around = (std::mem::take(&mut self.scopes.levels), std::mem::take(&mut self.switches));
+    fn apart<T>(
+        &mut self,
+        parameters: Option<Parameters>,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let around = std::mem::take(&mut self.switches);
         let text_types = self.declarations.take_text_types();
-        let bound = self.within(scope, clause, bind);
+        let bound = self.sealed(|binder| {
+            binder.scopes.parameters = parameters;
+            binder.within(Scope::default(), clause, bind)
+        });
         self.declarations.restore_text_types(text_types);
-        (self.scopes.levels, self.switches) = around;
+        self.switches = around;
         bound
     }
 
@@ -288,7 +306,9 @@ impl Binder<'_> {
         let around = self.volatility.function.clone();
         self.volatility.function =
             around.clone().or_else(|| definition.signature.is_volatile().then(|| definition.name.clone()));
-        let bound = self.apart(definition.scope(values), clause, bind);
+        let names = definition.signature.parameters.iter().map(|parameter| parameter.name.clone()).collect();
+        let parameters = Parameters { function: definition.name.clone(), names, values: values.to_vec() };
+        let bound = self.apart(Some(parameters), clause, bind);
         self.volatility.function = around;
         bound
     }

@@ -43,6 +43,7 @@ mod nested;
 mod order;
 mod over_groups;
 mod overlaps;
+mod parameters;
 pub(crate) mod peers;
 mod planned;
 mod qualify;
@@ -50,6 +51,7 @@ mod query;
 mod recursive;
 mod rehearsal;
 mod relax;
+mod report;
 mod scope;
 mod select;
 mod series;
@@ -84,6 +86,7 @@ use self::order::Consumer;
 use self::qualify::WrittenCosts;
 use self::query::{BoundQuery, Output};
 use self::relax::Switches;
+pub use self::report::{Report, Taken};
 use self::scope::{Clause, Scope, Scopes};
 pub use self::shown::Shown;
 use self::stable::check_planned_constants;
@@ -176,8 +179,8 @@ pub struct Binder<'a> {
     /// Whether a [stable] value has been bound, and whether each is to be held.
     has_stable_values: Cell<bool>,
     holds_stable_values: bool,
-    /// Among grouping sets, each call that has placeholders, with their names: see [`spelling`].
-    calls_with_placeholders: Vec<(Expr, Vec<String>)>,
+    /// Among grouping sets, each call that PostgreSQL tells from others that are bound alike, with what it tells them by: see [`spelling`].
+    calls_told_apart: Vec<(Expr, Vec<String>)>,
     written_costs: WrittenCosts,
     complexity: Complexity,
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
@@ -186,6 +189,7 @@ pub struct Binder<'a> {
     volatility: inline::Volatility,
     /// Those of the outer joins so far.
     paddings: Vec<nested::Padding>,
+    reporter: report::Reporter,
 }
 
 /// What counts against [`crate::limits`].
@@ -217,13 +221,14 @@ impl<'a> Binder<'a> {
             subquery_outputs: Columns::new(),
             has_stable_values: Cell::new(false),
             holds_stable_values: false,
-            calls_with_placeholders: Vec::new(),
+            calls_told_apart: Vec::new(),
             written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),
             is_rehearsal: false,
             volatility: inline::Volatility::default(),
             lost: shown::Lost::default(),
             paddings: Vec::new(),
+            reporter: report::Reporter::default(),
         }
     }
 
@@ -408,6 +413,7 @@ impl<'a> Binder<'a> {
     }
 
     fn whole_relation(&mut self, name: &Name) -> Result<Query> {
+        self.reporter.note_whole(std::slice::from_ref(&name.text));
         if self.relations.shown(&name.text).is_some() {
             let (mut plan, shown) = self.scan(name)?;
             let (names, values): (Vec<_>, _) = shown.into_iter().unzip();

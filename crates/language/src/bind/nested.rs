@@ -8,6 +8,7 @@ use super::Binder;
 use super::aggregate::no_such_function;
 use super::call::plain_arguments;
 use super::naming::unparenthesized;
+use super::scope::CHECK;
 use super::typing::Operand;
 use crate::build::expr::{is_null, never_null_in, not};
 use crate::syntax::start;
@@ -222,7 +223,7 @@ impl Binder<'_> {
         let mut values = Vec::new();
         for argument in &list.args {
             values.push(match argument {
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(written)) => self.json_argument(written, ty)?,
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(written)) => self.json_argument(written, ty, false)?,
                 FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name)) => {
                     self.whole_row(&Vec::from_iter(name.0.iter().filter_map(|part| part.as_ident().cloned())), ty)?
                 }
@@ -232,14 +233,15 @@ impl Binder<'_> {
         Ok(values)
     }
 
-    fn json_argument(&mut self, written: &ast::Expr, ty: Type) -> Result<Expr> {
+    /// It `is_member` inside a `ROW`.
+    fn json_argument(&mut self, written: &ast::Expr, ty: Type, is_member: bool) -> Result<Expr> {
+        if let ast::Expr::Identifier(name) = unparenthesized(written) {
+            self.reporter.note_possible_row(name, &self.scopes);
+        }
         let members = match unparenthesized(written) {
-            ast::Expr::Identifier(name)
-                if let path = std::slice::from_ref(name)
-                    && self.scopes.look_up(path).is_err_and(|error| error.code == Code::UNKNOWN_COLUMN)
-                    && self.scopes.relation(path).is_ok() =>
-            {
-                return self.whole_row(path, ty);
+            ast::Expr::Identifier(name) if self.scopes.means_a_row(name) => {
+                self.switches.note_whole_row(name, is_member.then_some(ty), &self.scopes);
+                return self.whole_row(std::slice::from_ref(name), ty);
             }
             ast::Expr::Tuple(members) => members.iter().collect(),
             ast::Expr::Function(call) if call.name.to_string() == "row" => plain_arguments("row", call)?,
@@ -248,15 +250,24 @@ impl Binder<'_> {
                 return self.typing.typed(operand, Type::Text);
             }
         };
-        let field = |(member, number)| Ok((format!("f{number}"), self.json_argument(member, ty)?));
+        let field = |(member, number)| Ok((format!("f{number}"), self.json_argument(member, ty, true)?));
         let fields = members.into_iter().zip(1..).map(field).collect::<Result<_>>()?;
         self.json_of_fields(fields, ty)
     }
 
-    /// The row of the relation that has this name. It is NULL where an outer join has found none.
+    /// The row of the relation that has this name. It is NULL where an outer join has found none. That of a function of one column is its value.
     fn whole_row(&mut self, path: &[ast::Ident], ty: Type) -> Result<Expr> {
         self.switches.note_relation(path, &self.scopes);
+        self.reporter.note_whole(&self.scopes.relation(path)?.stored);
+        if self.scopes.current().clause == CHECK {
+            return Err(Error::unsupported("a whole row in a CHECK")
+                .with_hint("It would miss the columns that are added later. Name the columns."));
+        }
         let fields = self.scopes.qualified(path)?.clone();
+        if self.scopes.relation(path)?.is_scalar {
+            self.scopes.mention(&fields[0].1, start(path[0].span));
+            return Ok(fields[0].1.clone());
+        }
         let read: Columns = fields.iter().flat_map(|(_, value)| value.columns()).collect();
         let paddings = self.paddings.iter().filter(|padding| !padding.columns.is_disjoint(&read));
         // The innermost join comes first, and its witness is NULL wherever a later one pads it too.

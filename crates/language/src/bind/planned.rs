@@ -49,6 +49,7 @@ impl Connective {
 impl Planned {
     pub fn of(expr: &Expr) -> Planned {
         let mut expr = expr.clone();
+        unmark_placeholders(&mut expr);
         keep_apart(&mut expr);
         Planned::of_folded(&expr.clone().simplify_as_planned().unwrap_or(expr))
     }

@@ -259,6 +259,27 @@ impl Switches {
         }
     }
 
+    /// Notes how to write a view's whole row so that no outer column takes its name, since PostgreSQL has no seals. As a member of a
+    /// `ROW`, which would spread a `*` out, it is made JSON of this type first.
+    pub(super) fn note_whole_row(&mut self, name: &ast::Ident, in_row: Option<Type>, scopes: &Scopes) {
+        let (Some(notes), true) = (self.notes(), scopes.is_sealed) else { return };
+        let Ok(relation) = scopes.relation(std::slice::from_ref(name)) else { return };
+        let star = format!("{}.*", relation.qualifier());
+        notes.sealed_rows.push((start(name.span), in_row.map_or(star.clone(), |ty| format!("to_{ty}({star})"))));
+    }
+
+    /// The same for a function of one column, if the name of a value is that function's.
+    pub(super) fn note_scalar(&mut self, path: &[ast::Ident], value: &Expr, scopes: &Scopes) {
+        let (Some(notes), [name], true) = (self.notes(), path, scopes.is_sealed) else { return };
+        let (Ok(relation), Ok(columns)) = (scopes.relation(path), scopes.qualified(path)) else { return };
+        if let ([(column, own)], true) = (&columns[..], relation.is_scalar)
+            && own == value
+            && *column != name.value
+        {
+            notes.sealed_rows.push((start(name.span), format!("{}.{}", relation.qualifier(), crate::quote(column))));
+        }
+    }
+
     /// Notes what the `*` at this position stands for, if it is that of an outer query's relation.
     pub(super) fn note_star(&mut self, at: u32, path: &[ast::Ident], scopes: &Scopes) {
         let (Some(notes), Ok(relation)) = (self.notes(), scopes.relation(path)) else { return };

@@ -6,6 +6,7 @@ use exact::{Code, Column, Error, Expr, Function, Result, Series};
 use sqlparser::ast;
 
 use super::Binder;
+use super::parameters::Parameters;
 use super::series::set_outside_from;
 use super::window::{WindowDefinition, windowing_error};
 use crate::build::grouping::Aggregates;
@@ -40,6 +41,8 @@ pub(super) struct Relation {
     pub is_scalar: bool,
     /// The places of its columns that are its table's primary key.
     pub primary_key: Option<Vec<usize>>,
+    /// For a [report](super::report): the stored relations whose columns it has, whichever those are.
+    pub stored: Vec<String>,
     columns: Columns,
 }
 
@@ -86,6 +89,7 @@ pub(super) enum Clause {
     Plain(&'static str),
 }
 
+pub(super) const CHECK: Clause = Clause::Plain("check constraints");
 pub(super) const GROUP_KEYS: Clause = Clause::Row("GROUP BY");
 pub(super) const GROUPING_ARGUMENT: Clause = Clause::Row("the argument of grouping");
 pub(super) const JOIN_CONDITIONS: Clause = Clause::Row("JOIN conditions");
@@ -106,6 +110,7 @@ impl Scope {
             stand_in: None,
             is_scalar: false,
             primary_key: None,
+            stored: Vec::new(),
             columns: columns.clone(),
         });
         Scope { relations: relation.into_iter().collect(), columns }
@@ -120,6 +125,7 @@ impl Scope {
             stand_in: None,
             is_scalar: false,
             primary_key: None,
+            stored: Vec::new(),
             columns: columns.clone(),
         };
         Scope { relations: vec![relation], columns }
@@ -236,7 +242,7 @@ impl Relation {
     }
 
     /// What relaxed SQL writes before its columns.
-    fn qualifier(&self) -> String {
+    pub fn qualifier(&self) -> String {
         quote(self.stand_in.as_ref().unwrap_or(&self.name.text))
     }
 
@@ -280,6 +286,10 @@ pub(super) struct Scopes {
     pub levels: Vec<QueryLevel>,
     /// Each use of a column so far, in the order of binding.
     pub mentions: Vec<ColumnUse>,
+    /// Whether these levels are in a [sealed](crate::seal) query.
+    pub is_sealed: bool,
+    /// Present if they are in a function's body.
+    pub parameters: Option<Parameters>,
 }
 
 impl Scopes {
@@ -336,8 +346,11 @@ impl Scopes {
         Ok(value)
     }
 
-    /// As [`Scopes::column`], without counting as a use.
+    /// As [`Scopes::column`], without counting as a use. It also finds a parameter.
     pub(super) fn look_up(&self, path: &[ast::Ident]) -> Result<&Expr> {
+        if let Some((_, value)) = self.parameter(path)? {
+            return Ok(value);
+        }
         let found = match path {
             [relation @ .., name] if !relation.is_empty() => find(self.qualified(relation)?, &name.value),
             _ => {
@@ -351,6 +364,14 @@ impl Scopes {
         };
         let found = found.and_then(|found| found.ok_or_else(|| self.unknown_column(path)));
         found.map_err(|error| error.at(start(path[0].span)))
+    }
+
+    /// Whether a column of an outer level takes this name from a relation further in.
+    pub(super) fn hides_a_row(&self, name: &str) -> bool {
+        let without_column = |level: &&QueryLevel| level.scope.columns.iter().all(|(known, _)| known != name);
+        let inner = Vec::from_iter(self.levels.iter().rev().take_while(without_column));
+        inner.len() < self.levels.len()
+            && inner.iter().flat_map(|it| &it.scope.relations).any(|it| it.name.text == name)
     }
 
     /// The scope that has this value, if an `ON` is being bound there or further in, and whether it is further in.
@@ -438,6 +459,15 @@ impl Binder<'_> {
         let bound = bind(self)?;
         self.scopes.current().clause = before;
         Ok(bound)
+    }
+
+    /// Binds a definition, which sees no name of the statement around it.
+    pub(super) fn sealed<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let mentions = std::mem::take(&mut self.scopes.mentions);
+        let around = std::mem::replace(&mut self.scopes, Scopes { mentions, is_sealed: true, ..Scopes::default() });
+        let bound = bind(self);
+        self.scopes = Scopes { mentions: std::mem::take(&mut self.scopes.mentions), ..around };
+        bound
     }
 
     /// Binds something in a `FROM` that cannot see the items to its left there. Those of a `FROM` further out stay in

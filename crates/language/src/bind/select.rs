@@ -11,7 +11,7 @@ use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
 use super::folded_case::Limit;
 use super::group::{AboveGroups, has_grouping_sets};
-use super::naming::{cast_name, column_name, position, star_position, unparenthesized};
+use super::naming::{cast_name, column_name, fallback_column_name, position, star_position, unparenthesized};
 use super::nested::check_comparable;
 use super::order::{Consumer, OrderAndLimit};
 use super::peers::BoundSelect;
@@ -261,7 +261,10 @@ impl Binder<'_> {
                         (ast::Expr::Value(_), Expr::Parameter(_, ty)) if self.typing.parameters.is_some() => {
                             cast_name(*ty).to_owned()
                         }
-                        _ => column_name(expr, &self.scalars),
+                        _ => match column_name(expr, &self.scalars) {
+                            name if self.scopes.is_numbered_parameter(&name) => fallback_column_name(expr).to_owned(),
+                            name => name,
+                        },
                     };
                     if let Some(notes) = self.switches.notes() {
                         notes.column_names.extend(position(expr).map(|at| (at, name.clone())));
@@ -313,12 +316,14 @@ impl Binder<'_> {
                 if scope.relations.is_empty() && scope.columns.is_empty() {
                     return Err(Error::new(Code::SYNTAX, "SELECT * with no tables specified is not valid"));
                 }
+                scope.relations.iter().for_each(|relation| self.reporter.note_whole(&relation.stored));
                 (scope.columns.clone(), options)
             }
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
                 let path: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).cloned().collect();
                 self.switches.note_relation(&path, &self.scopes);
                 self.switches.note_star(start(options.wildcard_token.0.span), &path, &self.scopes);
+                self.reporter.note_whole(&self.scopes.relation(&path)?.stored);
                 (self.scopes.qualified(&path)?.clone(), options)
             }
             _ => return Err(Error::unsupported("this kind of select item")),

@@ -32,6 +32,11 @@ pub(super) fn returns_parts(name: &str) -> bool {
         || json_family(name).is_some_and(|(_, rest)| OF_JSON.split(' ').any(|known| known == rest))
 }
 
+/// Whether its rows are records, however few columns they are declared with.
+pub(super) fn returns_records(name: &str) -> bool {
+    json_family(name).is_some_and(|(_, rest)| rest.starts_with("to_record"))
+}
+
 fn places(count: Expr) -> Series {
     Series::new(Expr::integer(1), count, Expr::integer(1))
 }
@@ -63,7 +68,7 @@ impl Binder<'_> {
         let exprs = values.iter_mut().chain([&mut count]);
         let mut plan = self.subqueries.attach(&mut self.builder, Plan::unit(), exprs)?.series(place, places(count));
         let columns = self.builder.materialize(&mut plan, values);
-        if json_family(name).is_some_and(|(_, rest)| rest.starts_with("to_record")) {
+        if returns_records(name) {
             for (column, written) in columns.iter().zip(alias.iter().flat_map(|alias| &alias.columns)) {
                 let limited = written.data_type.as_ref().and_then(|ty| Declared::if_limited(declared(ty).ok()?));
                 self.declarations.set(*column, limited);

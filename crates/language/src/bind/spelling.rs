@@ -4,7 +4,8 @@
 //! among grouping sets, each spelling but the first is *marked*: an argument stands in one or more casts to its own type.
 //! That argument can still be found among the keys. The marks are taken off once the keys have been found.
 //!
-//! `k / $1`, `k / $2` and `k / 60` are three spellings too, whatever the placeholders' values.
+//! `k / $1`, `k / $2` and `k / 60` are three spellings too, whatever the placeholders' values. So are the calls of two users'
+//! functions and the body that they share. PostgreSQL tells all these apart only until it plans, and so do their marks.
 
 use std::ops::ControlFlow;
 
@@ -66,10 +67,32 @@ impl Binder<'_> {
         if names.is_empty() || value.columns().is_empty() {
             return 0;
         }
-        let alike = Vec::from_iter(self.calls_with_placeholders.iter().filter(|(call, _)| call == value));
-        let (known, count) = (alike.iter().position(|(_, own)| *own == names), alike.len());
-        self.calls_with_placeholders.extend(known.is_none().then(|| (value.clone(), names)));
+        self.marks_among_alike(value, names)
+    }
+
+    /// A number for each `identity` of the calls that are bound to this value.
+    fn marks_among_alike(&mut self, value: &Expr, identity: Vec<String>) -> usize {
+        let alike = Vec::from_iter(self.calls_told_apart.iter().filter(|(call, _)| call == value));
+        let (known, count) = (alike.iter().position(|(_, own)| *own == identity), alike.len());
+        self.calls_told_apart.extend(known.is_none().then(|| (value.clone(), identity)));
         (known.unwrap_or(count) + 1) * MARKS_A_PLACEHOLDER
+    }
+
+    /// A function's body in the place of a call, which is another key than those words and than any call of another `identity`.
+    pub(super) fn as_call(&mut self, mut body: Expr, identity: Vec<String>) -> Expr {
+        if !body.columns().is_empty() {
+            // The body may be just an argument that is a call itself, and their marks must not add up to those of a third.
+            unmark_placeholders(&mut body);
+            (0..self.marks_among_alike(&body, identity)).for_each(|_| mark(&mut body));
+        }
+        body
+    }
+
+    /// The value of a function's parameter, which is another key than an `earlier` parameter that has been given the same.
+    pub(super) fn as_parameter(&self, mut value: Expr, earlier: &[Expr]) -> Expr {
+        let twins = if self.may_be_key_of_sets() { earlier.iter().filter(|own| **own == value).count() } else { 0 };
+        (0..twins).for_each(|_| mark(&mut value));
+        value
     }
 
     /// The subject of a simple `CASE`, whose comparisons PostgreSQL never takes for keys, or of `AT TIME ZONE 'UTC'`, which
@@ -153,7 +176,7 @@ pub(super) fn is_marked(value: &Expr) -> bool {
     matches!(value, Expr::Call { function: Function::Cast, args, ty } if args[0].ty() == *ty && !value.columns().is_empty())
 }
 
-/// Takes off a value's marks that stand for placeholders. PostgreSQL plans with their values in their places.
+/// Takes off a value's marks that stand for placeholders or calls. PostgreSQL plans with their values and bodies in their places.
 pub(super) fn unmark_placeholders(value: &mut Expr) {
     loop {
         let mut inner = std::iter::successors(Some(&*value), |it| is_marked(it).then(|| &it.args()[0]));

@@ -1,16 +1,16 @@
 //! Where a statement has questions in parentheses, and calls of `what_if` and its kin.
 
 use std::convert::Infallible;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use exact::{Error, Result};
 use sqlparser::ast::{TableFactor, Visitor};
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::quoted::{self, Text};
 use super::tokens::{Positions, closing_parenthesis, tokenize};
 use super::with_reader;
-use crate::syntax::{answer_name, start};
+use crate::syntax::{ANSWER_FUNCTIONS, answer_name, start};
 use crate::{CallSite, Name, string_literal};
 
 /// Each by the name that spells it out.
@@ -78,4 +78,34 @@ pub(crate) fn call_sites(statement: &str) -> Result<Vec<CallSite>> {
         Some(CallSite { sample, text: written, has_strings: call[0].span != tokens[first].span, span })
     };
     calls.into_iter().map(|call| site(call).ok_or_else(|| Error::internal("a call has no end"))).collect()
+}
+
+/// Whether it is the name of `what_if` or one of its kin. A user's function may have that too.
+pub(super) fn may_be_answer_function(token: &Token) -> bool {
+    matches!(token, Token::Word(word) if ANSWER_FUNCTIONS.iter().any(|name| word.value.eq_ignore_ascii_case(name)))
+}
+
+/// The strings of a text that are SQL themselves, by the spans of the calls that they are given to.
+pub(crate) struct SqlStrings(Vec<Range<u32>>);
+
+impl SqlStrings {
+    /// The text is a statement, or is such a string itself. It has these tokens.
+    pub fn of(text: &str, tokens: &[TokenWithSpan]) -> SqlStrings {
+        const BEFORE_STATEMENTS: &str = "WHAT IF (";
+        if !tokens.iter().any(|it| may_be_answer_function(&it.token)) {
+            return SqlStrings(vec![]);
+        }
+        // What is neither a scenario nor a statement is a name or a condition, and has no `FROM`. The line's end closes a comment.
+        let (skipped, sites) = match CallSite::all_within(&format!("{BEFORE_STATEMENTS}{text}\n) VALUES (1)")) {
+            Ok(sites) => (BEFORE_STATEMENTS.len() as u32, sites),
+            Err(_) => (0, CallSite::all_within(text).unwrap_or_default()),
+        };
+        let spans = sites.into_iter().filter(|site| site.has_strings).map(|site| site.span);
+        SqlStrings(spans.map(|span| span.start - skipped..span.end - skipped).collect())
+    }
+
+    /// Whether the string at this position is one.
+    pub fn has(&self, position: u32) -> bool {
+        self.0[..self.0.partition_point(|call| call.start < position)].last().is_some_and(|call| position < call.end)
+    }
 }

@@ -3,14 +3,16 @@
 //! Earlier versions kept them whole, and what they stored must stay in reach. So the parser truncates nothing. A client's
 //! statement is written out first, when it is known which of its long names are stored, and the others are cut there.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use sqlparser::ast::DollarQuotedString;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::call_sites::{SqlStrings, may_be_answer_function};
 use super::tokens::raw_tokens;
-use crate::syntax::{ANSWER_FUNCTIONS, start};
+use crate::syntax::start;
 use crate::{Rewritten, quote, string_literal};
 
 const NAME_BYTES_MAX: usize = 63;
@@ -46,7 +48,7 @@ pub fn with_names_truncated(text: &str, names: &BTreeSet<String>) -> Rewritten {
 pub(super) fn may_have_one<'t>(mut tokens: impl Iterator<Item = &'t Token>) -> bool {
     let mut has_call = false;
     tokens.any(|token| {
-        has_call |= is_answer_function(token);
+        has_call |= may_be_answer_function(token);
         let text = if let Token::Word(word) = token { Some(&*word.value) } else { string(token).filter(|_| has_call) };
         text.is_some_and(|text| text.len() > NAME_BYTES_MAX)
     })
@@ -54,32 +56,29 @@ pub(super) fn may_have_one<'t>(mut tokens: impl Iterator<Item = &'t Token>) -> b
 
 fn replacements(text: &str, depth: usize, is_cut: &mut dyn FnMut(&str) -> bool) -> Vec<(Range<u32>, String)> {
     let tokens = raw_tokens(text).unwrap_or_default();
-    // For each open parenthesis, whether it is inside such a call.
-    let (mut replaced, mut in_call, mut before) = (Vec::new(), Vec::new(), &Token::EOF);
-    for TokenWithSpan { token, span } in tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
+    // Most strings have no long name, and then the text is not parsed.
+    let sql = LazyCell::new(|| SqlStrings::of(text, &tokens));
+    let has_one = |inner: &&str| {
+        depth > 0 && inner.len() > NAME_BYTES_MAX && !replacements(inner, depth - 1, &mut |_| true).is_empty()
+    };
+    let mut replaced = Vec::new();
+    for TokenWithSpan { token, span } in &tokens {
         governor::checkpoint();
         let span = start(*span)..span.end.column as u32;
         match token {
-            Token::LParen => in_call.push(is_answer_function(before) || in_call.last() == Some(&true)),
-            Token::RParen => _ = in_call.pop(),
             Token::Word(word) if word.value.len() > NAME_BYTES_MAX => {
                 let name =
                     if word.quote_style.is_some() { word.value.clone() } else { word.value.to_ascii_lowercase() };
                 replaced.extend(is_cut(&name).then(|| (span, quote(truncated(&name)))));
             }
-            _ if let Some(inner) = string(token).filter(|_| depth > 0 && in_call.last() == Some(&true)) => {
+            _ if let Some(inner) = string(token).filter(has_one).filter(|_| sql.has(span.start)) => {
                 let inner = Rewritten::of_spans(inner, replacements(inner, depth - 1, is_cut));
                 replaced.extend(inner.is_changed().then(|| (span, format!(" {}", string_literal(&inner.text)))));
             }
             _ => {}
         }
-        before = token;
     }
     replaced
-}
-
-fn is_answer_function(token: &Token) -> bool {
-    matches!(token, Token::Word(word) if ANSWER_FUNCTIONS.iter().any(|name| word.value.eq_ignore_ascii_case(name)))
 }
 
 pub(super) fn string(token: &Token) -> Option<&str> {

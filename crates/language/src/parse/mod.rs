@@ -38,7 +38,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-pub(crate) use self::call_sites::{call_sites, quoted_statements};
+pub(crate) use self::call_sites::{SqlStrings, call_sites, quoted_statements};
 pub(crate) use self::capture::parameter_admitting;
 use self::dialect::Ours;
 pub(crate) use self::exclusion::{base_and_exclusion, with_exclusion_written, without_base};

@@ -34,6 +34,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     let mut tokens = raw_tokens(text)?;
     check_ends_of_numbers(&tokens)?;
     join_continued_strings(&mut tokens)?;
+    crate::seal::mark_sealed_queries(&mut tokens);
     read_question_marks(&mut tokens);
     read_operators_of_ranges(&mut tokens);
     tokens.retain_mut(|token| {

@@ -7,7 +7,7 @@ use exact::{Error, Result, Type, Value};
 use sqlparser::ast::{self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableFactor, VisitorMut};
 
 use super::{Operator, OperatorKind, Wording, string_literal};
-use crate::bind::naming::{operands_of, position, source_position};
+use crate::bind::naming::{operands_of, position, source_position, unparenthesized};
 use crate::syntax::start;
 use crate::{Name, Parameter, parse, quote};
 
@@ -80,6 +80,10 @@ impl VisitorMut for Editor<'_> {
             && let Some(text) = parse::with_exclusion_written(spec)
         {
             *over = ast::WindowType::NamedWindow(text);
+        } else if let Expr::Identifier(name) = unparenthesized(expr)
+            && let Some(row) = self.sealed_row(name)
+        {
+            *expr = Expr::Identifier(ast::Ident::with_span(name.span, row));
         } else if let Expr::CompoundIdentifier(path) = expr
             && let Some(alias) = noted(&self.wording.notes.stand_ins, Some(start(path[0].span)))
         {
@@ -149,11 +153,15 @@ impl<'a> Editor<'a> {
         format!("CAST({literal} AS {})", parameter.ty.undeclared())
     }
 
+    fn sealed_row(&self, name: &ast::Ident) -> Option<&'a String> {
+        noted(&self.wording.notes.sealed_rows, Some(start(name.span)))
+    }
+
     fn relaxed(&self, kinds: &[OperatorKind], at: Option<u32>) -> Option<&'a Operator> {
         self.relaxed.iter().copied().find(|operator| kinds.contains(&operator.kind) && Some(operator.position) == at)
     }
 
-    /// Whether a call or a placeholder in the expression is to be written as something that has another name.
+    /// Whether a call, a placeholder or a row in the expression is to be written as something that has another name.
     fn replaces_part_of(&self, expr: &Expr) -> bool {
         let is_replaced = |part: &Expr| match part {
             Expr::Function(call) => {
@@ -162,6 +170,7 @@ impl<'a> Editor<'a> {
             Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
                 name[1..].parse::<usize>().is_ok()
             }
+            Expr::Identifier(name) => self.sealed_row(name).is_some(),
             _ => false,
         };
         let look = |part: &Expr| if is_replaced(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };

@@ -69,6 +69,8 @@ pub(crate) struct Notes {
     pub whole_names: Vec<(u32, String)>,
     /// The alias to write for each relation before a column, where that is a view which had to keep its schema.
     pub stand_ins: Vec<(u32, String)>,
+    /// What to write for each name in a [sealed](crate::seal) query that stands for a relation's row.
+    pub sealed_rows: Vec<(u32, String)>,
     /// The relations of outer queries that a name in an `ON` reads.
     pub outer_relations: Vec<(u32, Name)>,
     /// What each output column without an alias is called.

@@ -50,7 +50,7 @@ impl Writer<'_> {
         // PostgreSQL reads a string's literals at each call.
         let text = match signature.is_quoted {
             true => stored.query.clone(),
-            false => with_literals_as_stored(&stored.query, stored.dates, self.reader.dates),
+            false => with_literals_as_stored(&stored.query, stored.dates, self.reader.dates)?,
         };
         let functions = &[self.functions, &[function.id]].concat();
         let inner = Writer { mentions: Mention::all_within(&text)?, depth: self.depth + 1, functions, within, ..*self };

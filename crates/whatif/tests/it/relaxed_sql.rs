@@ -17,7 +17,9 @@ const TABLES: &str = r#"
     CREATE TABLE depots (sale integer, region integer); INSERT INTO depots VALUES (1, 0);
     CREATE TABLE marked ("place in item 1" integer); INSERT INTO marked VALUES (1);
     CREATE SCHEMA old; CREATE TABLE old.calls (x integer); INSERT INTO old.calls VALUES (1);
-    CREATE SCHEMA shown; CREATE VIEW shown.calls AS SELECT id, paid AS settled FROM public.calls"#;
+    CREATE SCHEMA shown; CREATE VIEW shown.calls AS SELECT id, paid AS settled FROM public.calls;
+    CREATE VIEW cards AS SELECT id, to_jsonb((s)) AS card, to_json(ROW(s, 1))::text AS pair, n FROM calls s,
+        (SELECT n FROM jsonb_array_elements('[5]') n) e WHERE to_jsonb(s) @> '{"paid": true}'"#;
 
 /// Captures each query, and reruns every explanation of the row that its condition asks for.
 fn assert_explanations_hold(questions: &[(&str, &str)]) {
@@ -62,6 +64,14 @@ fn a_view_that_is_named_with_its_schema_is_written_out() {
     assert_explanations_hold(&[
         ("SELECT shown.calls.* FROM shown.calls WHERE calls.settled AND shown.calls.id > 0", "id = 7"),
         ("SELECT shown.calls.id FROM shown.calls JOIN public.calls ON public.calls.id = shown.calls.id + 9", "id = 7"),
+    ]);
+}
+
+#[test]
+fn a_row_in_a_view_is_written_so_that_no_outer_column_takes_its_name() {
+    assert_explanations_hold(&[
+        ("SELECT v.* FROM (SELECT 1 AS s, 2 AS n) o, LATERAL (TABLE cards) v", "id = 7"),
+        ("SELECT (SELECT json_agg(c)::text FROM cards c WHERE id = s) AS t FROM (SELECT 7 AS s) o", "t IS NOT NULL"),
     ]);
 }
 

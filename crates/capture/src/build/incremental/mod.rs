@@ -207,6 +207,10 @@ impl Previous {
 
 /// Declines unless the stored plans are those of this definition, and can be trusted.
 fn check_plans_hold(old: &Capture, definition: &Definition, zones: &ZoneRules) -> Result<()> {
+    // An operator is known by its position in the text, which a view may move and still give the same plan.
+    let has_other_operators = |kept: &crate::stored::Kept| {
+        definition.why_not.as_ref().is_some_and(|now| now.operators != kept.relaxations.operators())
+    };
     if !old.doubts.are_none() || old.doubts.zones != *zones {
         declined("its terms were in doubt")
     } else if old.declaration.tables != definition.declaration.tables {
@@ -217,6 +221,8 @@ fn check_plans_hold(old: &Capture, definition: &Definition, zones: &ZoneRules) -
         declined("its query reads the time or a view that has changed, or has a subquery that failed")
     } else if definition.why_not.is_some() && old.why_not.is_none() {
         declined("it lacked terms for WHY NOT")
+    } else if old.why_not.iter().flat_map(|it| [&it.baseline, &it.scenarios]).flatten().any(has_other_operators) {
+        declined("its views are worded otherwise")
     } else {
         Ok(())
     }
