@@ -1,6 +1,6 @@
 # After an unrelated ADD COLUMN, a named scenario that makes JSON of a row gets keys such as "usd #9ac5e547c3ed4de2"
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -11,6 +11,8 @@ its statement afterwards.
 **Cause.** name_as_bound in tables/src/matching.rs gives each column that the text does not mention a name apart, and whole_row in language/src/bind/nested.rs
 makes keys of those names.
 
-**Fix.** None yet.
+**Fix.** A stored scenario's name for an altered table shows the binder just the columns that the scenario knew, under their names of then. A plain `UPDATE` or `DELETE` goes by that too. See [whole rows after an `ALTER`](../whole-rows-after-an-alter.md).
 
-**Test.** `bugs/open/wrong/named_scenario_sees_a_row_under_inner_names.py`, which is expected to fail.
+**Test.** `a_stored_whole_row_keeps_its_columns_or_fails` in `whatif/tests/it/definitions.rs`.
+
+**Cost.** None.

@@ -331,6 +331,11 @@ impl crate::Call {
                         && let Ok(as_stored) = &mut reference.as_stored
                     {
                         let version = named_as(as_stored);
+                        for column in &mut reference.shown {
+                            if let Ok(position) = column.position {
+                                *column = version.shown[position].clone();
+                            }
+                        }
                         as_stored.columns = version.with_names_shown(old);
                         scope.pinned.insert(stored_name.clone(), version);
                     }
@@ -410,7 +415,14 @@ impl Relations for Scope {
     }
 
     fn shown(&self, name: &str) -> Option<&[Shown]> {
-        Some(&self.pinned.get(name)?.shown)
+        match self.references.get(name) {
+            Some(reference) => Some(&reference.shown),
+            None => Some(&self.pinned.get(name)?.shown),
+        }
+    }
+
+    fn is_stored_name(&self, name: &str) -> bool {
+        self.references.contains_key(name)
     }
 
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {

@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use exact::{Code, Error, Result};
-use language::{Mention, Rewritten, Shown, Table, quote_relation, quote_with_schema};
+use exact::{Code, Error, Result, Type};
+use language::{Mention, Rewritten, Shown, Table, TableColumn, quote_relation, quote_with_schema};
 
 use crate::entry::Entry;
 use crate::records::{Binding, BoundColumn, Id, Origin, PinnedTable};
@@ -45,13 +45,15 @@ impl<'a> Candidates<'a> {
         now: Option<&'a Entry>,
         superseded: &'a [(String, Id)],
     ) -> Candidates<'a> {
-        let candidate = |(captured_as, id): (&'a str, Id)| {
+        let captured = Vec::from_iter(captured);
+        let candidate = |&(captured_as, id): &(&'a str, Id)| {
             let now = now.and_then(|now| now.column_ids().find(|column| column.1 == id)).map(|column| column.0);
             // One that a purge has brought in does not take a name from those that the capture was made with.
-            let now = now.map(|now| if captured_as == name_apart(now, id) { captured_as } else { now });
+            let is_taken = |now: &str| captured_as == name_apart(now, id) && captured.iter().any(|it| it.0 == now);
+            let now = now.map(|now| if is_taken(now) { captured_as } else { now });
             Candidate { id, captured_as, now }
         };
-        Candidates { all: captured.map(candidate).collect(), superseded }
+        Candidates { all: captured.iter().map(candidate).collect(), superseded }
     }
 
     fn captured_as(&self, name: &str) -> Option<usize> {
@@ -97,8 +99,10 @@ impl<'a> Candidates<'a> {
         }
     }
 
-    /// The `table` whose columns these are, under this name, and with them as the binding names them. `now` is the
-    /// binding's own table.
+    /// The `table` whose columns these are, under this name, and with them as the binding names them. With it are the binding's columns,
+    /// which are what a `*` and a whole row have. `now` is the binding's own table.
+    ///
+    /// One that is lost or in doubt is an error at once if the text names it, and otherwise where its values are needed.
     pub fn name_as_bound(
         &self,
         table: &Table,
@@ -106,25 +110,35 @@ impl<'a> Candidates<'a> {
         binding: &Binding,
         holder: &Entry,
         now: Option<&Entry>,
-    ) -> Result<Table> {
+    ) -> Result<(Table, Vec<Shown>)> {
         let mut table = Table { name: name.to_owned(), ..table.clone() };
-        let mut names = vec![None; table.columns.len()];
+        let (mut names, mut shown) = (vec![None; table.columns.len()], vec![None; binding.columns.len()]);
         let columns_now = || now.into_iter().flat_map(Entry::column_ids);
-        for BoundColumn { name, id, .. } in binding.columns.iter().filter(|column| column.is_used) {
+        let (used, others): (Vec<_>, _) = binding.columns.iter().enumerate().partition(|(_, column)| column.is_used);
+        for (at, BoundColumn { name, id, is_used }) in used.into_iter().chain(others) {
             let place = match columns_now().find(|column| column.0 == name) {
                 Some((_, same)) if same == *id => self.typed(name),
                 namesake => self.stored(name, *id, namesake.is_some() && columns_now().any(|it| it.1 == *id)),
             };
-            match place {
-                Ok(Some(place)) if names[place].is_none() => names[place] = Some(name.clone()),
-                Ok(None) => return Err(Mismatch::Gone.of_column(name, &binding.name, holder)),
-                _ => return Err(Mismatch::InDoubt.of_column(name, &binding.name, holder)),
-            }
+            let place = match place {
+                Ok(Some(place)) if names[place].is_none() => Ok(place),
+                Ok(None) => Err(Mismatch::Gone.of_column(name, &binding.name, holder)),
+                _ => Err(Mismatch::InDoubt.of_column(name, &binding.name, holder)),
+            };
+            shown[at] = Some(match place {
+                Ok(place) => {
+                    names[place] = Some(name.clone());
+                    Shown { name: name.clone(), ..Shown::of(&table.columns[place], Ok(place)) }
+                }
+                Err(error) if *is_used => return Err(error),
+                // No operator is applied to it, so any type will do.
+                Err(error) => Shown { name: name.clone(), ty: Type::Text, not_null: false, position: Err(error) },
+            });
         }
         for ((column, name), candidate) in table.columns.iter_mut().zip(names).zip(&self.all) {
             column.name = name.unwrap_or_else(|| name_apart(&column.name, candidate.id));
         }
-        Ok(table)
+        Ok((table, shown.into_iter().flatten().collect()))
     }
 }
 
@@ -246,8 +260,13 @@ impl<'a> CapturedTables<'a> {
         let places = Vec::from_iter(now.column_ids().map(|(name, id)| columns.successor(name, id)));
         let unmoved = Vec::from_iter((0..table.columns.len()).map(Some));
         let own = |at: usize| Shown::of(&table.columns[at], Ok(at));
+        // A purge has brought it in under another name than it has.
+        let is_apart =
+            |at: usize, today: &TableColumn| table.columns[at].name == name_apart(&today.name, columns.all[at].id);
         let today = places.iter().zip(&now.table.columns).map(|(then, column)| {
-            then.map(own).unwrap_or_else(|| {
+            let found =
+                |at: usize| if is_apart(at, column) { Shown { name: column.name.clone(), ..own(at) } } else { own(at) };
+            then.map(found).unwrap_or_else(|| {
                 let error = match places.starts_with(&unmoved) {
                     true => self.newer_error(&column.name, &now.table.name),
                     false => self.places_error(place),
@@ -256,7 +275,9 @@ impl<'a> CapturedTables<'a> {
             })
         });
         let dropped = (0..table.columns.len()).filter(|at| !places.contains(&Some(*at))).map(own);
-        (places != unmoved).then(|| today.chain(dropped.filter(|column| written.contains(&column.name))).collect())
+        let is_plain =
+            places == unmoved && !now.table.columns.iter().enumerate().any(|(at, today)| is_apart(at, today));
+        (!is_plain).then(|| today.chain(dropped.filter(|column| written.contains(&column.name))).collect())
     }
 
     fn newer_error(&self, column: &str, table: &str) -> Error {
@@ -300,7 +321,8 @@ impl<'a> CapturedTables<'a> {
             .with_hint(format!("REFRESH CAPTURE {} makes it read the one of today.{other}", quote_relation(capture)))
     }
 
-    /// The `captured` table at this place, with its columns as statements of today name them in which these are `written`.
+    /// The `captured` table at this place, with its columns as statements of today name them in which these are `written`. A renamed column has
+    /// its name of today, also in a whole row, unless only its former one is written or is among the words to which a `*` may be `carried`.
     ///
     /// A name is `contested` if it may be another relation's column. It must then be this table's both today and in the
     /// capture, or in neither, for otherwise a subquery would silently read from the wrong one. If the table has been
@@ -310,7 +332,7 @@ impl<'a> CapturedTables<'a> {
         place: usize,
         captured: &Table,
         holder: Option<&Entry>,
-        written: &BTreeSet<String>,
+        [written, carried]: [&BTreeSet<String>; 2],
         contested: &BTreeSet<String>,
     ) -> Result<Table> {
         let (columns, mut table) = (self.columns(place), captured.clone());
@@ -321,7 +343,9 @@ impl<'a> CapturedTables<'a> {
         for (position, Candidate { id, captured_as, now }) in columns.all.iter().enumerate() {
             let keeps_name = match columns.typed(captured_as) {
                 Err(Doubt) if written.contains(*captured_as) => return Err(in_doubt(captured_as)),
-                Ok(Some(meant)) if meant == position => now.is_none_or(|now| !written.contains(now)),
+                Ok(Some(meant)) if meant == position => now.is_none_or(|now| {
+                    !written.contains(now) && (written.contains(*captured_as) || carried.contains(*captured_as))
+                }),
                 _ => false,
             };
             if !keeps_name {
@@ -369,8 +393,14 @@ impl<'a> CapturedTables<'a> {
         }
     }
 
-    /// The `captured` table at this place, as the reference of this name has it.
-    pub fn name_as_stored(&self, place: usize, captured: &Table, name: &str, reference: &Reference) -> Result<Table> {
+    /// The `captured` table at this place, as the reference of this name has it, and the columns that it shows.
+    pub fn name_as_stored(
+        &self,
+        place: usize,
+        captured: &Table,
+        name: &str,
+        reference: &Reference,
+    ) -> Result<(Table, Vec<Shown>)> {
         let (binding, columns) = (reference.binding(), self.columns(place));
         // A scenario that has gone along with the capture has left its own table behind.
         let own = reference.table.as_deref().filter(|_| !columns.once_meant(&binding.name, binding.id));

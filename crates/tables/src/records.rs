@@ -195,6 +195,6 @@ pub struct Binding {
 pub struct BoundColumn {
     pub name: String,
     pub id: Id,
-    /// False if the text is sure to mean the same without it.
+    /// False if the text is sure not to name it, nor to take it by its place or a `*`. A whole row may have it even so.
     pub is_used: bool,
 }

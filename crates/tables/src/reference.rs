@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{Kind, Table, quote, quote_relation};
+use language::{Kind, Shown, Table, quote, quote_relation};
 
 use crate::entry::{Entry, Found};
 use crate::matching::Candidates;
@@ -30,6 +30,8 @@ pub struct Reference {
     pub namesake: Option<Arc<Entry>>,
     /// The table as it is now, under the reference's name and with its columns as the text names them.
     pub as_stored: Result<Table>,
+    /// The columns that the text knows that table by, in their order.
+    pub shown: Vec<Shown>,
 }
 
 impl Reference {
@@ -96,7 +98,9 @@ impl Transaction {
             (_, Some(_)) => Err(Mismatch::InDoubt.of_relation(&binding.name, &holder)),
             (_, None) => Err(Mismatch::Gone.of_relation(&binding.name, &holder)),
         };
-        Ok(Some(Reference { holder, place, table, namesake, as_stored }))
+        let (as_stored, shown) =
+            as_stored.map_or_else(|error| (Err(error), vec![]), |(table, shown)| (Ok(table), shown));
+        Ok(Some(Reference { holder, place, table, namesake, as_stored, shown }))
     }
 }
 

@@ -379,25 +379,26 @@ impl<'w> Writer<'w> {
             };
         }
         let goes_by_id = entry.id == binding.id && entry.kind() == Kind::Table;
-        let (mut columns, used) = (vec![], Vec::from_iter(binding.columns.iter().filter(|column| column.is_used)));
-        for BoundColumn { name, id, .. } in &used {
+        let mut columns = vec![];
+        for BoundColumn { name, id, is_used } in &binding.columns {
             let now = present.iter().copied().find(|now| if goes_by_id { now.1 == *id } else { now.0 == name });
             match now {
                 Some((now, _)) => columns.push((now, name.as_str())),
-                // Only the binder can tell whether a view reads it.
+                // Only the binder can tell whether a whole row has it, or whether a view reads it.
+                None if !is_used => {}
                 None if holder.view().is_some()
                     && (!mention.is_in_question || entry.external().is_some())
                     && entry.view().is_none() => {}
                 None => return Err(Mismatch::Gone.of_column(name, &binding.name, holder)),
             }
         }
-        if columns.len() == used.len() {
+        if columns.len() == binding.columns.len() {
             return Ok(with_columns(columns, &item));
         }
         let stored = AsStored {
             holder: (holder.kind(), holder.table.name.clone()),
             relation: Some(binding.name.clone()),
-            columns: used.iter().map(|column| (column.name.clone(), None)).collect(),
+            columns: binding.columns.iter().map(|column| (column.name.clone(), None)).collect(),
             renames: vec![],
         };
         Ok(stored.around(&with_columns(columns, &item)))
@@ -431,15 +432,11 @@ fn too_long(what: &str) -> Error {
     Error::new(Code::LIMIT_EXCEEDED, format!("the {what} come to more than 1 MiB when they are written out"))
 }
 
-/// A [`Reference`], with the columns spelled out that the mention takes by their places.
+/// A [`Reference`], with the columns spelled out that an `INSERT` fills by their places.
 fn by_reference(mention: &Mention, holder: &Entry, place: usize) -> String {
     let item = Reference::written(holder, place);
-    let columns = holder.asked()[place].columns.iter().filter(|column| column.is_used).map(|it| it.name.as_str());
-    match mention.columns_taken {
-        0 => item,
-        _ if mention.is_read() => with_columns(columns.map(|name| (name, name)), &item),
-        taken => with_list(&item, columns.take(taken)),
-    }
+    let filled = holder.asked()[place].columns.iter().take(mention.columns_taken).map(|it| it.name.as_str());
+    if mention.is_read() || mention.columns_taken == 0 { item } else { with_list(&item, filled) }
 }
 
 /// The table of an `INSERT`, with the columns that it fills.

@@ -397,6 +397,10 @@ impl Relations for Database<'_> {
         if self.is_captured(name) { Some(self.renamed?.shown.get(name)?) } else { self.tables.shown(name) }
     }
 
+    fn is_stored_name(&self, name: &str) -> bool {
+        self.scope.is_stored_name(name)
+    }
+
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {
         match self.questions.get(name) {
             Some(question) => *question.shape.declared.get(position)?,

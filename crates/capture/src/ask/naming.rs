@@ -50,12 +50,12 @@ async fn renamed(
     for name in tables.all_names() {
         let (holder, own) = (transaction.find_readable(name).await?.map(|found| found.entry), naming(name));
         let (mut written, contested) = columns_written(transaction, declaration, name, &own).await?;
-        let mut words = vec![];
+        let mut words = BTreeSet::new();
         for step in &own {
-            words.extend(step.words_if_it_takes(name)?);
+            words.extend(step.words_if_it_takes(name)?.into_iter().flatten());
         }
         // A `*` carries the names of today to wherever they are written, and `NATURAL` goes by them all.
-        let is_meant = |column: &&str| words.iter().any(|words| words.contains(*column) || words.contains("natural"));
+        let is_meant = |column: &&str| words.contains(*column) || words.contains("natural");
         written.extend(holder.iter().flat_map(|it| it.column_ids()).map(|it| it.0).filter(is_meant).map(str::to_owned));
         let changes = || own.iter().filter(|step| step.table().is_some_and(|table| table.text == name));
         let matched = tables.typed(name, holder.as_deref()).and_then(|found| match found {
@@ -63,7 +63,7 @@ async fn renamed(
                 changes().try_for_each(|step| tables.check_places(place, holder.as_deref(), step.columns_taken()))?;
                 let table = Table {
                     name: name.into(),
-                    ..tables.name_as_typed(place, captured(place), holder.as_deref(), &written, &contested)?
+                    ..tables.name_as_typed(place, captured(place), holder.as_deref(), [&written, &words], &contested)?
                 };
                 Ok(Some(Match {
                     place,
@@ -86,12 +86,8 @@ async fn renamed(
     for (name, reference) in &scope.references {
         let named = |place| {
             let meant = Some((reference.binding().name.as_str(), tables.id_meant(place, reference.binding())));
-            Ok(Match {
-                place,
-                table: tables.name_as_stored(place, captured(place), name, reference)?,
-                shown: None,
-                meant,
-            })
+            let (table, shown) = tables.name_as_stored(place, captured(place), name, reference)?;
+            Ok(Match { place, table, shown: Some(shown), meant })
         };
         matches.extend(tables.stored(reference).transpose().map(|place| (name.as_str(), place.and_then(named))));
     }

@@ -133,9 +133,10 @@ impl Binder<'_> {
     }
 
     fn plain_change(&mut self, step: &Step, table: &Table) -> Result<Change> {
+        let (row, lacking) = self.changed_row(&step.target.text, table);
         let scope = match step.verb {
             Verb::Insert(_) => Scope::default(),
-            _ => Scope::of_target(step, Scope::row_of(table)),
+            _ => Scope::of_target(step, row),
         };
         self.declarations.set_text_types(table, |position| table.column(position));
         self.scopes.mentions.clear();
@@ -146,6 +147,9 @@ impl Binder<'_> {
         let mut reads: Vec<_> = self.scopes.mentions.iter().map(|mention| mention.column.id as usize).collect();
         reads.sort_unstable();
         reads.dedup();
+        if let Some(place) = reads.iter().find_map(|read| read.checked_sub(table.columns.len())) {
+            return Err(lacking[place].clone());
+        }
         Ok(Change { table: step.target.text.clone(), edit, reads, position: step.position })
     }
 

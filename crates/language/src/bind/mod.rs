@@ -111,6 +111,12 @@ pub trait Relations {
         None
     }
 
+    /// Whether the name is a stored text's. A change of that relation then sees just the columns that are [shown](Relations::shown), even
+    /// if it reads no other table. A typed one sees those that the version has.
+    fn is_stored_name(&self, _name: &str) -> bool {
+        false
+    }
+
     /// The limit that the relation's column at this position is declared with.
     fn declared(&self, name: &str, position: usize) -> Option<Declared> {
         Declared::of(&self.relation(name)?.columns[position])

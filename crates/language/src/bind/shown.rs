@@ -3,12 +3,14 @@
 //! A scan shows all of today's columns in their places, so a `*`, an alias and an outer name mean what they would on the table itself.
 //! A column that the version cannot give is an error only if the finished plan depends on it.
 
+use std::collections::BTreeMap;
+
 use algebra::{JoinKind, Plan, Source};
 use exact::{Column, Error, Expr, Result, Type};
 
 use super::Binder;
-use super::scope::Columns;
-use crate::{AsStored, TableColumn};
+use super::scope::{Columns, Scope};
+use crate::{AsStored, Table, TableColumn};
 
 /// Until its plan is finished, a scan has such a column at this position, plus its place among those shown.
 const FIRST_LACKING: usize = 1 << 32;
@@ -22,6 +24,8 @@ pub(super) struct Lost {
     /// Whether one's type is not known, and what it is then taken for, if not for a text.
     is_untyped: bool,
     stand_in: Option<Type>,
+    /// Those that are in no scan, each with its error's place. To name one is to need it.
+    unscanned: BTreeMap<Column, usize>,
 }
 
 /// One of the columns that a relation shows in `FROM`.
@@ -73,6 +77,22 @@ impl Binder<'_> {
         (Plan::Scan { source: Source::Named(name.to_owned()), columns }, sources)
     }
 
+    /// The row that a plain change of this relation sees, and the errors of the columns that it lacks. Those are numbered after the table's own.
+    pub(super) fn changed_row(&self, name: &str, table: &Table) -> (Columns, Vec<Error>) {
+        let Some(shown) = self.relations.is_stored_name(name).then(|| self.relations.shown(name)).flatten() else {
+            return (Scope::row_of(table), vec![]);
+        };
+        let (mut row, mut lacking) = (Columns::new(), vec![]);
+        for Shown { name, ty, position, .. } in shown {
+            let column = position.as_ref().map(|position| table.column(*position)).unwrap_or_else(|error| {
+                lacking.push(error.clone());
+                Column { id: (table.columns.len() + lacking.len() - 1) as u32, ty: *ty }
+            });
+            row.push((name.clone(), column.into()));
+        }
+        (row, lacking)
+    }
+
     /// The `stored` columns of a relation that has these `now`. Its plan gains those that are lost.
     pub(super) fn as_stored(&mut self, plan: &mut Plan, now: &Columns, stored: &AsStored) -> Result<Columns> {
         let (mut columns, mut lost) = (Columns::new(), vec![]);
@@ -107,7 +127,15 @@ impl Binder<'_> {
                     input
                 }
                 Plan::Sort { input, .. } | Plan::Extend { input, .. } => input,
-                _ => return Err(Error::unsupported("this kind of item in FROM")),
+                // No scan can carry them through a view's operators.
+                rows => {
+                    *rows =
+                        lost.iter().fold(rows.take(), |rows, (_, column)| rows.extend(*column, Expr::null(column.ty)));
+                    self.lost
+                        .unscanned
+                        .extend(lost.into_iter().map(|(position, column)| (column, position - FIRST_LOST)));
+                    break;
+                }
             };
         }
         Ok(columns)
@@ -153,6 +181,9 @@ impl Binder<'_> {
 
     /// The plan with NULL for the columns that its relations lack. It fails if its rows or their `needed` columns depend on one.
     pub(super) fn without_lacking_columns(&self, mut plan: Plan, needed: Vec<Column>) -> Result<Plan> {
+        if let Some(place) = self.scopes.mentions.iter().find_map(|used| self.lost.unscanned.get(&used.column)) {
+            return Err(self.lost.errors[*place].clone());
+        }
         let is_lacking = |(position, _): &(usize, Column)| *position >= FIRST_LACKING;
         if !plan.contains(&|node| matches!(node, Plan::Scan { columns, .. } if columns.iter().any(is_lacking))) {
             return Ok(plan);

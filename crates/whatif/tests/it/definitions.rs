@@ -244,3 +244,76 @@ fn a_schedule_gives_a_capture_no_later_column() -> Result<()> {
     }
     Ok(())
 }
+
+/// Each changes `t (k, a, b, s)` by its whole rows, and names neither `a` nor `b`.
+const OF_WHOLE_ROWS: [&str; 6] = [
+    "UPDATE t SET s = to_jsonb(t)::text",
+    "UPDATE t o SET s = row_to_json(o.*)::text WHERE k = 1",
+    "UPDATE t SET s = to_json(t)::text FROM u WHERE u.k = t.k",
+    "UPDATE t SET s = (SELECT json_agg(o ORDER BY k)::text FROM t o)",
+    "UPDATE t SET s = (SELECT max(doc) FROM (WHAT IF () SELECT to_json(t)::text AS doc FROM t) q)",
+    "DELETE FROM t WHERE length(to_jsonb(t)::text) < 34 + 2 * k",
+];
+
+#[test]
+fn a_stored_whole_row_keeps_its_columns_or_fails() -> Result<()> {
+    let service = Service::start(WHATIF, 1)?;
+    let client = &mut service.connect(0)?;
+    for seed in oracle::seeds(0..18) {
+        let random = &mut Random::new(seed);
+        let change = OF_WHOLE_ROWS[seed as usize % OF_WHOLE_ROWS.len()].to_owned();
+        client.execute(&format!(
+            "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s;
+             CREATE TABLE t (k, a, b, s) AS VALUES (1, 10, 100, ''), (2, 20, 200, ''); CREATE TABLE u (k) AS VALUES (1);
+             CREATE CAPTURE c AS SELECT k, s FROM t ALLOW (ALL);
+             CREATE OR REPLACE SCENARIO whole AS ({change}); CREATE OR REPLACE SCENARIO part AS (UPDATE t SET s = k::text);
+             CREATE VIEW v AS SELECT * FROM (WHAT IF ({change}) SELECT k, s FROM t) q;
+             CREATE VIEW w AS SELECT * FROM (WHAT IF (UPDATE t SET k = 7) SELECT to_json(t)::text FROM t) q;
+             CREATE VIEW x AS SELECT * FROM (WHAT IF (SCENARIO part) SELECT s FROM t) q"
+        ))?;
+        // With each, whether it needs every column.
+        let questions = [
+            ("WHAT IF (SCENARIO whole) TABLE c", true),
+            ("WHAT IF (SCENARIO whole) SELECT k, s FROM t", true),
+            ("TABLE v", true),
+            ("TABLE w", true),
+            ("TABLE x", false),
+            ("WHAT IF (SCENARIO part) TABLE c", false),
+        ];
+        let before: Vec<_> = questions.iter().map(|(sql, _)| sorted_rows(client, sql)).try_collect()?;
+        let (mut names, mut said, mut is_lost) = (vec!["a", "b"], vec![change], false);
+        for _ in 0..3 {
+            let free = **random.pick(&NAMES.iter().filter(|it| !names.contains(it)).collect_vec());
+            let place = random.between(0..=1);
+            said.push(match random.between(0..=5) {
+                0 | 1 if names.len() < 4 => {
+                    names.push(free);
+                    format!("ALTER TABLE t ADD {free} integer DEFAULT 7")
+                }
+                2 => "PURGE TABLE t".into(),
+                3 if !is_lost => {
+                    is_lost = true;
+                    format!("ALTER TABLE t DROP {}", std::mem::replace(&mut names[place], "gone"))
+                }
+                _ if names[place] == "gone" => continue,
+                _ => format!("ALTER TABLE t RENAME {} TO {free}", std::mem::replace(&mut names[place], free)),
+            });
+            client.execute(&said[said.len() - 1]).context(format!("seed {seed}: {said:?}"))?;
+            // A name that has passed to another column puts its first one in doubt.
+            let is_in_doubt = names
+                .iter()
+                .enumerate()
+                .any(|(at, name)| ["a", "b"].iter().position(|it| it == name).is_some_and(|own| own != at));
+            for ((sql, is_whole), rows) in questions.iter().zip(&before) {
+                let is_right = match client.run(sql)? {
+                    Ok(now) => now.rows.into_iter().sorted().eq(rows.iter().cloned()),
+                    Err(failure) => {
+                        *is_whole && (is_lost || is_in_doubt) && ["42703", "42702"].contains(&&*failure.code)
+                    }
+                };
+                ensure!(is_right, "seed {seed}: after {said:?}, {sql} gives {:?} for {rows:?}", client.run(sql)?);
+            }
+        }
+    }
+    Ok(())
+}
