@@ -170,10 +170,14 @@ fn each_operand(parent: &mut ast::Expr, visit: impl FnMut(&mut ast::Expr)) {
 }
 
 /// `sqlparser` would not double a quote that follows a backslash or another quote, so names and strings are quoted here.
+/// It would also print two signs as the start of a comment.
 fn with_own_quotes(mut condition: ast::Expr) -> ast::Expr {
     _ = ast::visit_expressions_mut(&mut condition, |part| {
         match part {
             ast::Expr::Identifier(name) if name.quote_style.is_some() => *name = ast::Ident::new(quote(&name.value)),
+            ast::Expr::UnaryOp { expr, .. } if matches!(**expr, ast::Expr::UnaryOp { .. }) => {
+                **expr = ast::Expr::Nested(expr.clone());
+            }
             ast::Expr::Value(literal) => {
                 if let ast::Value::SingleQuotedString(text) = &literal.value {
                     literal.value = ast::Value::Placeholder(string_literal(text));

@@ -31,7 +31,7 @@ async fn random_checks_keep_their_casts_through_changes_of_type() {
     let mut script = String::new();
     for _ in 0..40 {
         let value = pick(
-            "round(n) / 2|n / 2|n / 2.0|(n + '1') / 2|coalesce(n, 0) / 2|CASE WHEN n > 0 THEN n ELSE 0.0 END / 2|-n / -2|floor(n) / 2|greatest(n, 1) / 2",
+            "round(n) / 2|n / 2|n / 2.0|(n + '1') / 2|coalesce(n, 0) / 2|CASE WHEN n > 0 THEN n ELSE 0.0 END / 2|- -n / 2|-n / -2|floor(n) / 2|greatest(n, 1) / 2",
         );
         let test = pick("<> 1|= 1|IN (1, 2)|NOT BETWEEN 1 AND 1.25|> 1");
         script += &format!(
