@@ -13,10 +13,12 @@ The rule was first "compute it once, and keep the rows". That was not built.
 | Keep the source's rows | A `MERGE` may insert any number, so they would need files. And the source is not all: a subquery in `ON` or in a clause is run for several plans too. |
 | One plan for a `MERGE`, with a left join | Its insertions would pass through one node, and no longer stay in their shards. It does nothing for scenarios. |
 | Remember each subquery's rows for the statement | A sweep's points run different plans over the same sum, as under `HAVING sum(x) > $t`, and a long list of keys is read by each holder. Neither has rows to remember. |
-| Sum exactly, through the shortest decimals | No sort and no bound on memory. But 0.1 + 0.2 would be 0.3, which PostgreSQL gives in no order, and a numeric has no NaN. |
-| **Make the plans repeatable** | Chosen. It is what the copies of a `WITH` query already get: terms are added from the least up, and ties go by spelling. Every plan, node and retry then agrees, and nothing is kept. |
+| Make the plans repeatable, with terms added from the least up | Built first, in b10fe8be, since the copies of a `WITH` query already get it, and it gives a sum that PostgreSQL could give. But it holds a group's terms in one node's memory. One sum of 20 million floats got `53200` on a node of 1 GiB, where 0.6 answers. We had guessed that it would take five times as many. |
+| **Make them repeatable, with exact sums** | Chosen. Terms are added as their shortest decimals, in their shards and in no order, and rounded once. Ties of windows and limits go by spelling. Every plan, node and retry then agrees, and nothing is kept. |
 
-**Cost.** Such a sum shuffles and sorts its terms, where a plain one adds them up in their shards, and the terms of one group must fit a node's memory. So one sum over some hundred million floats, which 0.6 answered, may now get `53200` in these statements; a cast to `numeric` avoids it. To keep the one row of an aggregate without keys would lift that, as a second mechanism.
+We had first rejected exact sums, since 0.1 + 0.2 would be 0.3, which PostgreSQL gives in no order, and a numeric has no NaN. The least and the greatest term mend both: their sum in floats is the answer for two terms, and wherever one is not finite.
+
+**Cost.** Each term is converted to a text and a numeric; we have not timed that. With three terms or more, the last digits are those of the true sum, which may be none of PostgreSQL's: three times 0.1 is 0.3. A `WITH` query outside such statements keeps its sorted sum, so that no answer of 0.6 changes.
 A `MERGE` with one plan that acts, and a scenario with one database, compute their source once and are left as they were.
 
 ## `RETURNING`

@@ -12,4 +12,4 @@ Found by: a tester of 0.6 (a model)
 
 **Test.** `repeated_sources::each_capture_and_point_of_a_scenario_meets_the_same_change` in `session`.
 
-**Cost.** Such a sum shuffles and sorts its terms, and those of one group must fit a node's memory. Statements without a sum of floats pay nothing. Nor does a scenario about one capture.
+**Cost.** Each term of such a sum is made a decimal, and the last digits may be none that PostgreSQL gives. Statements without a sum of floats pay nothing. Nor does a scenario about one capture.

@@ -1,7 +1,6 @@
 //! Making a part of a plan give the same rows each time that it is computed.
 //!
 //! A `WITH` query is computed once for each use, and the outer rows of a correlated subquery once more for its domain.
-//! So is the source of a `MERGE` for each kind of clause, and a scenario's statement for each capture and point.
 //! The copies are then compared, so they must agree to the last digit. Rows arrive from the shards in any order, and
 //! these things depend on that:
 //!
@@ -11,14 +10,18 @@
 //! | a `LIMIT` or a window, among rows that differ only as 1.0 and 1.00 do | order them by their spelling |
 //!
 //! Each gives what PostgreSQL could have given. They cost time, so only the columns that are computed twice pay.
+//!
+//! The source of a `MERGE` is computed for each kind of clause, and a scenario's statement for each capture and point. There all
+//! columns count as computed twice. To sort a sum's terms would hold them in one node's memory, so those sums are made exactly.
 
 use algebra::{Plan, SortKey, Window};
 use exact::{
-    Aggregate, Column, Expr, Fold, FrameBound, Function, Result, Type, WindowCall, WindowFrame, WindowFunction,
+    Aggregate, Column, Expr, Fold, FrameBound, Function, Result, Type, Value, WindowCall, WindowFrame, WindowFunction,
 };
 
 use super::PlanBuilder;
 use super::expr::{bigint, boolean_call, identity};
+use super::regression::exactly;
 
 /// The columns of a plan, at any depth, that depend on the order of rows or that sort by value alone.
 pub fn unsteady_columns(plan: &Plan) -> Vec<Column> {
@@ -55,6 +58,13 @@ impl PlanBuilder {
 
     fn steadied(&mut self, mut plan: Plan) -> Result<Plan> {
         match &mut plan {
+            Plan::Aggregate { input, aggregates, .. } if self.is_all_computed_twice => {
+                let mut sums = vec![];
+                for (column, sum) in Vec::from_iter(aggregates.extract_if(.., |(_, fold)| fold.depends_on_order())) {
+                    sums.push((column, self.exact_sum(input, aggregates, &sum)?));
+                }
+                return Ok(sums.into_iter().fold(plan, |plan, (column, sum)| plan.extend(column, sum)));
+            }
             Plan::Aggregate { input, keys, aggregates, .. } => {
                 for (column, fold) in aggregates {
                     if fold.depends_on_order() && self.computed_twice.contains(column) {
@@ -85,6 +95,32 @@ impl PlanBuilder {
         let available = rows.columns();
         columns.retain(|column| column.ty.has_synonyms() && available.contains(column));
         columns.iter().map(|column| Ok(SortKey::ascending(self.compute(rows, identity(column)?)))).collect()
+    }
+
+    /// A sum of floats that is rounded only at its end, as an expression over the `folds` that this adds.
+    fn exact_sum(&mut self, rows: &mut Plan, folds: &mut Vec<(Column, Aggregate)>, sum: &Aggregate) -> Result<Expr> {
+        let term = Expr::from(self.compute(rows, sum.argument.clone()));
+        let mut fold = |fold, value: Expr| {
+            let aggregate = Aggregate::new(fold, value, sum.distinct && matches!(fold, Fold::Sum | Fold::Count))?;
+            let column = self.column(aggregate.ty);
+            folds.push((column, aggregate));
+            Result::<Expr>::Ok(column.into())
+        };
+        let are_finite = |least: &Expr, greatest: &Expr| {
+            let bound = |bound: f64| Expr::Literal(Value::float(bound), least.ty());
+            let tests = [vec![bound(f64::NEG_INFINITY), least.clone()], vec![greatest.clone(), bound(f64::INFINITY)]];
+            Expr::all(tests.map(|sides| boolean_call(Function::Less, sides)))
+        };
+        let decimal = vec![are_finite(&term, &term), exactly(term.clone())?, Expr::null(Type::Numeric)];
+        let exact = fold(Fold::Sum, Expr::call(Function::Case, decimal)?)?.cast(sum.ty)?;
+        let (count, least, greatest) =
+            (fold(Fold::Count, term.clone())?, fold(Fold::Min, term.clone())?, fold(Fold::Max, term)?);
+        // Two terms have one sum in either order. So have the extremes where one is infinite or NaN, and they decide it.
+        let is_long =
+            Expr::all([boolean_call(Function::Less, vec![bigint(2), count.clone()]), are_finite(&least, &greatest)]);
+        let is_single = boolean_call(Function::Equal, vec![count, bigint(1)]);
+        let of_extremes = Expr::call(Function::Add, vec![least.clone(), greatest])?;
+        Expr::call(Function::Case, vec![is_long, exact, is_single, least, of_extremes])?.cast(sum.ty)
     }
 
     /// Gives each row the sum of its group, added up in order, and returns the fold that picks that up.

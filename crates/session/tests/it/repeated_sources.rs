@@ -1,5 +1,6 @@
 //! What is computed for several plans, captures or points does not depend on the order in which its rows are read.
 
+use crate::changes::agrees_with_postgresql;
 use crate::node::{Client, Node};
 
 /// Both customers have the same calls, and in the order of their rows only the sum of one keeps the small ones.
@@ -49,4 +50,30 @@ async fn each_capture_and_point_of_a_scenario_meets_the_same_change() {
     let together = format!("{} SELECT a.fees, b.fees, (SELECT sum(fee) FROM bills) FROM a, b", what_if("1"));
     assert_eq!(client.run(&together).await, "2|2|2");
     assert_eq!(client.run(&format!("{} SWEEP $fee IN (1, 2) SELECT * FROM a", what_if("$fee"))).await, "1|2\n2|4");
+}
+
+#[tokio::test]
+async fn a_repeated_sum_is_postgresqls_wherever_that_has_only_one() {
+    let groups = [
+        "0.1, 0.2",
+        "0.1",
+        "NULL",
+        "0.5, 0.5, 2, NULL",
+        "'NaN', 1, 2",
+        "'Infinity', 1, 2",
+        "'Infinity', '-Infinity', 2",
+        "1e30, 0, 0",
+    ];
+    let rows =
+        groups.iter().zip(0..).flat_map(|(terms, id)| terms.split(", ").map(move |term| format!("({id}, {term})")));
+    agrees_with_postgresql(&format!(
+        "CREATE TABLE terms (id int, x float8)
+        INSERT INTO terms VALUES {}
+        CREATE TABLE sums (id int, plain float8, once float8, short real, mean float8)
+        CREATE VIEW source AS SELECT id, sum(x) a, sum(DISTINCT x) b, sum(x::real) c, avg(x) d FROM terms GROUP BY id UNION ALL SELECT -1, sum(x), 0, 0, 0 FROM terms WHERE id = 3
+        MERGE INTO sums USING source s ON sums.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (id, a, b, c, d)
+        SELECT * FROM sums ORDER BY id",
+        Vec::from_iter(rows).join(", ")
+    ))
+    .await;
 }
