@@ -20,15 +20,25 @@ It is once it has a *code* or two different words, since no option reads those. 
 - The old limit of 10,000 judged values now counts only once the column is sure to be text. Before, 10,000 times `on request` hid the amounts below.
 
 JSON had a typing of its own, which knew nothing of this. It now feeds the same one. Its hint needed an option that works, so `FORMAT json` takes `NULL`. With that, `"9.90"` had to become a number, or following the hint would
-have given the same wrong maximum. Strings of mere digits stay text: a writer that quotes those means a code.
+have given the same wrong maximum. Strings of mere digits stay text: a writer that quotes those means a code. So do `"1.1"` beside `"1.10"`, which the first version merged.
 
 Parquet's strings stay text whatever they hold. Its writer has declared the type, and shows the same order. Judging them would also read every file twice on one node.
 
 ## A total
 
-The search runs beside the load and fails it at the file's end, so it needs no second reading, and holds for later files too. It sums each column, and apart from that the lines that are *called* totals. A called line is a total if it is within 1% of the items' sum, or if
-all called lines together are, which finds subtotals. A line without a label counts only if it is the only one, and has two others.
+The search runs beside the load and fails it at the file's end, so it needs no second reading, and holds for later files too.
 
-Two false alarms were foreseen, and one is ruled out. Ids 1, 2 and 3 with no name in the third row are let through. Among three or four rows, a lone unnamed one whose amount happens to be the others' sum is refused.
+The first version compared each line that had the word with the sum of all others, in any one column, and the sum of all such lines with the rest. A tester broke it both ways in ten minutes. With half of 500 customers
+on the plan `Total Unlimited`, their ids were "subtotals". And `Total` above `Average` passed, since the average spoilt the sum.
+
+So now the evidence goes by the label:
+
+| The label | It is a total if |
+|---|---|
+| Only says so, as `Grand total:` does | any one number is within 1% of the sum of the other lines, or of those above |
+| Has the word among others, or is the only blank one | the same holds of two items or more, and each of its other numbers is a sum, a mean or a row's number |
+| Is one of several such | all of them add up their sections, or all items |
+
+Ids 1, 2 and 3 with no name in the third row are let through. Among three or four rows, a lone unnamed one whose only amount happens to be the others' sum is still refused.
 
 Labels are a list of words in about fifteen languages. A total in another language, with a label, gets only the notice, and only as the last line.

@@ -11,8 +11,8 @@ own command from cluster.json, on the same empty folder, founds nothing.
 **Cause.** `await_service` (crates/whatif/src/clustering/local.rs) sends `init` at every start of fewer than three nodes. It looks neither at `is_fresh` nor at
 the roll.
 
-**Fix.** `up` sends `init` only while the folder has a file `founding`, which it makes at the very first start and removes once the nodes serve. The roll would
-not do: a node that was started with a copy of the credentials is not on it.
+**Fix.** `up` sends `init` only at a folder's very first start. The roll would not do: a node that was started with a copy of the credentials is not on it. A file that marked
+an unfinished founding was tried first, and [left a gap](interrupted_first_up_founds_a_second_cluster_later.md).
 
 **Test.** `up_founds_no_second_cluster_on_emptied_disks` in `cold_starts.rs`.
 

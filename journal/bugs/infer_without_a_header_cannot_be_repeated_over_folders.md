@@ -11,8 +11,7 @@ that is stored as the month.
 **Cause.** crates/load/src/files/inference.rs, `of_text`, lists the files' columns in the statement only while it creates the table. Later, `header::read` takes
 every column to be in a file without a header.
 
-**Fix.** `header::read` lets the folders give their columns to a text without a header: always under `INFER`, and otherwise if its first record has too few
-fields.
+**Fix.** `header::read` lets the folders give the last columns to a text without a header, under `INFER`.
 
 **Test.** `a_new_field_never_takes_the_place_of_a_folders_value` in `load_folders.rs`.
 

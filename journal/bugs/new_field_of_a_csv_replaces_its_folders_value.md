@@ -10,7 +10,7 @@ stores its 600 seconds as the month. So it does if both files are in one load, o
 **Cause.** crates/load/src/delimited/header.rs. `columns` takes every column to be in the file once the header has as many fields as the table (`has_all`),
 whatever their names. `Headings::check` compares only the positions that both files supply, so it misses that the other file's folder gave this one.
 
-**Fix.** A folder gives its column unless the header names it, has its words, or the statement lists it. The count of fields no longer decides. A field that is
+**Fix.** A folder gives its column unless the header names it or the statement lists it. The count of fields no longer decides. A field that is
 then left over is an error, whose hint says how to take it or leave it out.
 
 **Test.** `a_new_field_never_takes_the_place_of_a_folders_value` in `load_folders.rs`.

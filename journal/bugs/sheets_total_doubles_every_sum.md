@@ -14,4 +14,4 @@ the line is left out.
 
 **Test.** `a_line_of_totals_is_an_error_wherever_it_stands_and_in_every_format` in `load_inferred.rs`.
 
-**Cost.** Under `INFER`, two columns of text are searched for labels in each file's first 1,048,576 rows.
+**Cost.** Under `INFER`, four columns of text are searched for labels in each file's first 1,048,576 rows.

@@ -69,6 +69,7 @@ pub use control::erasure::Unreached;
 pub use control::health::NodeStatus;
 pub use control::lookout::Fault;
 pub use control::retirement::has_retired;
+pub use disk::folder::claimed_cluster;
 pub use disk::folder::process_using;
 pub use error::{Error, Result};
 pub use etcd::acceptance::{recover_lone_node, recover_own_etcd};

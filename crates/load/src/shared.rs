@@ -157,7 +157,7 @@ impl SharedLoad {
                 };
                 let names = schema.fields().iter().map(|field| field.name().as_str()).collect_vec();
                 let places = target.find_among(&names).map_err(|error| target.refusal(error, &origin))?;
-                Ok(stream::iter(batches.map(target.adopter(places, origin))).boxed())
+                Ok(stream::iter(batches.map(target.adopter(places, vec![], origin))).boxed())
             }
         }
     }

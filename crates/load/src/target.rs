@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
-use exact::{Code, DateOrder, Error, Expr, Function, Result, Vector};
+use exact::{Code, DateOrder, Error, Expr, Function, Result, Type, Vector};
 use itertools::Itertools;
 use lake::places_of;
 use language::{Table, TableColumn};
@@ -131,7 +131,13 @@ impl Target {
     }
 
     /// Makes whole rows of another program's batches, one after the other. The supplied columns are at these places.
-    pub fn adopter(self, places: Vec<usize>, origin: String) -> impl FnMut(RecordBatch) -> Result<Batch> {
+    /// `own_types` has, for those that it has, the type that `INFER` would give each.
+    pub fn adopter(
+        self,
+        places: Vec<usize>,
+        own_types: Vec<Option<Type>>,
+        origin: String,
+    ) -> impl FnMut(RecordBatch) -> Result<Batch> {
         let mut rows_before = 0;
         move |foreign| {
             let values = |given: usize, rows: Range<usize>| {
@@ -139,7 +145,9 @@ impl Target {
                 let (ty, dates) = (self.table.columns[self.positions[given]].ty, self.rules.dates());
                 let read = Vector::from_foreign_in(&array, ty, dates)?;
                 if self.rules.keeps_values {
-                    lake::kept::check_foreign(&array, &read, dates)?;
+                    // Spark's timestamps are marked as instants, but their own type has no zone and keeps UTC's clock.
+                    let is_own = own_types.get(given) == Some(&Some(ty));
+                    lake::kept::check_foreign(&array, &read, if is_own { dates.order.into() } else { dates })?;
                 }
                 Ok(read)
             };

@@ -1,8 +1,8 @@
 //! A sheet's lines of totals, which would double every sum if they were loaded as rows.
 //!
-//! A line is a total if it about equals the sum of the others, and is **called** one or is alone without a label. Under `INFER` that is an
-//! error, wherever the line stands. Without, the rows are loaded as PostgreSQL loads them. A last line that has only one of
-//! those signs, or that is loaded without `INFER`, gets a notice.
+//! A **summary** is a line whose label is blank or has a word for "total". Under `INFER`, one that about equals the sum of other lines is
+//! an error, wherever it stands. Without, the rows are loaded as PostgreSQL loads them. A last line that only says `Total` or only has a
+//! sum, or that is loaded without `INFER`, gets a notice.
 
 use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
@@ -18,10 +18,12 @@ use crate::target::Target;
 
 /// No spreadsheet has more, so a longer file is not added up.
 const SHEET_ROWS_MAX: usize = 1 << 20;
-/// Of the lines that are called totals, so many of the last are compared one by one. All count towards their sum.
-const CALLED_MAX: usize = 64;
+/// Of more, the first and the last are kept.
+const SUMMARIES_MAX: usize = 2048;
 /// A label stands in one of the first columns of text.
-const LABEL_COLUMNS: usize = 2;
+const LABEL_COLUMNS: usize = 4;
+/// So many lines, such as an average, may follow a total.
+const FOOTERS_MAX: usize = 3;
 /// A total may be of unrounded figures.
 const TOLERANCE: f64 = 0.01;
 const LABELS: &str = "total totals subtotal sum sums summe gesamt gesamtsumme gesamtergebnis zwischensumme insgesamt totale totaal \
@@ -46,25 +48,46 @@ struct Totals {
     target: Arc<Target>,
     rows: usize,
     all: Vec<Sum>,
-    /// Of the lines that are called totals.
-    called: Vec<Sum>,
-    last_called: Vec<Line>,
-    /// The first two lines that have a number, and nothing in the column.
-    unlabelled: Vec<Vec<Line>>,
+    /// Of the lines that are no summaries: all, and those since the last summary.
+    items: Vec<Sum>,
+    section: Vec<Sum>,
+    summaries: Vec<Summary>,
+    /// How many lines have a number, and nothing in the column.
+    blanks: Vec<usize>,
     /// The last row that has any value, and whether it lacks one that the row above it has.
-    last: Option<(Line, bool)>,
+    last: Option<(Vec<Value>, bool)>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Sum {
     total: f64,
+    /// Under `INFER`, those that are not zero.
     terms: usize,
 }
 
-struct Line {
-    /// Among the file's rows, from 1.
-    number: usize,
-    values: Vec<Value>,
+impl Sum {
+    fn with(self, term: f64, count: isize) -> Sum {
+        let terms = self.terms.saturating_add_signed(if term == 0.0 { 0 } else { count });
+        Sum { total: self.total + term * count as f64, terms }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Label {
+    /// `Grand total:`
+    Total,
+    /// `Total north`, but also the plan `Total Unlimited`.
+    WithTheWord,
+    /// In this column.
+    Blank(usize),
+}
+
+struct Summary {
+    row: usize,
+    label: Label,
+    numbers: Vec<Option<f64>>,
+    /// Of all lines above it, of the items among those, and of the items since the last summary.
+    above: [Vec<Sum>; 3],
 }
 
 fn is_number(ty: Type) -> bool {
@@ -88,6 +111,11 @@ fn is_label(word: &str) -> bool {
     ALL.contains(word.to_lowercase().as_str())
 }
 
+fn label_of(text: &str) -> Option<Label> {
+    let is_bare = || words(text).all(|word| is_label(word) || QUALIFIERS.contains(&word.to_lowercase().as_str()));
+    words(text).any(is_label).then(|| if is_bare() { Label::Total } else { Label::WithTheWord })
+}
+
 fn sum_of(values: &Vector) -> Option<f64> {
     let sum = Aggregate::new(Fold::Sum, Expr::null(values.ty), false).ok()?;
     let total = sum.of_runs(values, &[values.len as u32]).ok()?;
@@ -100,63 +128,101 @@ fn is_about(figure: f64, sum: f64) -> bool {
     figure != 0.0 && (figure - sum).abs() <= (figure.abs() * TOLERANCE).max(rounding)
 }
 
+impl Summary {
+    /// A column in which it has the sum of these lines, of which there must be so many. Unless it plainly says `Total`, none of its
+    /// other numbers may tell against that: each is a sum too, a mean, or a row's number.
+    fn adds_up(&self, sums: &[Sum], terms_min: usize) -> Option<usize> {
+        let pairs =
+            || self.numbers.iter().zip(sums).enumerate().filter_map(|(at, (own, sum))| Some((at, (*own)?, sum)));
+        let is_counter = |own: f64| own == self.row as f64 || own + 1.0 == self.row as f64;
+        let agrees = |(_, own, sum): (usize, f64, &Sum)| {
+            own == sum.total
+                || is_about(own, sum.total)
+                || is_about(own, sum.total / sum.terms as f64)
+                || is_counter(own)
+        };
+        let is_plain = self.label == Label::Total;
+        // 1, 2 and 3 are more likely to count than to add up.
+        let is_sum = |(_, own, sum): &(usize, f64, &Sum)| {
+            sum.terms >= terms_min && is_about(*own, sum.total) && (is_plain || *own != 3.0)
+        };
+        pairs().find(is_sum).filter(|_| is_plain || pairs().all(agrees)).map(|(place, ..)| place)
+    }
+}
+
 impl Totals {
     fn new(target: Arc<Target>) -> Totals {
         let sums = vec![Sum::default(); target.positions.len()];
-        let unlabelled = sums.iter().map(|_| vec![]).collect();
-        Totals { target, rows: 0, all: sums.clone(), called: sums, last_called: vec![], unlabelled, last: None }
+        let (items, section, blanks) = (sums.clone(), sums.clone(), vec![0; sums.len()]);
+        Totals { target, rows: 0, all: sums, items, section, summaries: vec![], blanks, last: None }
     }
 
     fn add(&mut self, batch: &Batch) {
         let columns = self.target.positions.iter().map(|position| &batch.columns[*position]).collect_vec();
+        let line = |row: usize| Vec::from_iter(columns.iter().map(|values| values.value(row)));
         let rows_before = self.rows;
-        let line = |row: usize| Line {
-            number: rows_before + row + 1,
-            values: columns.iter().map(|values| values.value(row)).collect(),
-        };
         self.rows += batch.rows;
-        let Some(last) = (0..batch.rows).rfind(|row| !line(*row).values.iter().all(is_blank)) else { return };
-        let above = last.checked_sub(1).map(|row| line(row).values).unwrap_or_default();
-        let has_gap = line(last).values.iter().zip(&above).any(|(own, above)| is_blank(own) && !is_blank(above));
+        let Some(last) = (0..batch.rows).rfind(|row| !line(*row).iter().all(is_blank)) else { return };
+        let above = last.checked_sub(1).map(line).unwrap_or_default();
+        let has_gap = line(last).iter().zip(&above).any(|(own, above)| is_blank(own) && !is_blank(above));
         self.last = Some((line(last), has_gap));
         if self.rows > SHEET_ROWS_MAX {
-            return self.all.clear();
+            (self.all, self.summaries) = (vec![], vec![]);
+        } else if self.target.rules.keeps_values {
+            self.add_each(&columns, batch.rows, rows_before);
+        } else {
+            for (sum, values) in self.all.iter_mut().zip(&columns).filter(|(_, values)| is_number(values.ty)) {
+                sum.total += sum_of(values).unwrap_or(0.0);
+                sum.terms += values.present().count_set_bits();
+            }
         }
-        for (sum, values) in self.all.iter_mut().zip(&columns).filter(|(_, values)| is_number(values.ty)) {
-            sum.total += sum_of(values).unwrap_or(0.0);
-            sum.terms += values.present().count_set_bits();
-        }
-        if !self.target.rules.keeps_values {
-            return;
-        }
-        let has_number = |row: &usize| columns.iter().any(|values| is_number(values.ty) && !values.is_null(*row));
-        for place in [Some(0), columns.iter().position(|values| !is_number(values.ty))].into_iter().flatten().dedup() {
-            let (found, Some(labels)) = (&mut self.unlabelled[place], columns.get(place)) else { continue };
-            let rows = (0..batch.rows).filter(|row| is_blank(&labels.value(*row))).filter(has_number);
-            found.extend(rows.take(2 - found.len()).map(line));
-        }
+    }
+
+    /// Parts the rows into items and summaries.
+    fn add_each(&mut self, columns: &[&Vector], rows: usize, rows_before: usize) {
+        let floats = Vec::from_iter(columns.iter().map(|it| is_number(it.ty).then(|| it.cast(Type::Float8).ok())?));
         let texts = columns.iter().filter(|values| values.ty == Type::Text).take(LABEL_COLUMNS).collect_vec();
-        let is_called = |row: &usize| {
-            texts.iter().any(|values| matches!(values.value(*row), Value::Text(text) if words(&text).any(is_label)))
-        };
-        for line in (0..batch.rows).filter(is_called).map(line) {
-            for ((sum, value), values) in self.called.iter_mut().zip(&line.values).zip(&columns) {
-                if let Some(own) = number(value, values.ty) {
-                    *sum = Sum { total: sum.total + own, terms: sum.terms + 1 };
+        // Later columns are often mostly blank.
+        let keys =
+            (0..columns.len()).filter(|place| *place == 0 || !is_number(columns[*place].ty)).take(2).collect_vec();
+        let mut numbers = vec![];
+        for row in 0..rows {
+            numbers.clear();
+            numbers.extend(floats.iter().map(|floats| floats.as_ref()?.value(row).to_float()));
+            if numbers.iter().all(Option::is_none) {
+                continue;
+            }
+            let mut blank = None;
+            for place in keys.iter().copied().filter(|place| is_blank(&columns[*place].value(row))) {
+                self.blanks[place] += 1;
+                blank = blank.or(Some(Label::Blank(place)));
+            }
+            let called =
+                |values: &&&Vector| if let Value::Text(text) = values.value(row) { label_of(&text) } else { None };
+            let add_to = |sums: &mut [Sum]| {
+                sums.iter_mut().zip(&numbers).for_each(|(sum, number)| *sum = sum.with(number.unwrap_or(0.0), 1));
+            };
+            if let Some(label) = texts.iter().find_map(called).or(blank) {
+                let section = std::mem::replace(&mut self.section, vec![Sum::default(); columns.len()]);
+                let above = [self.all.clone(), self.items.clone(), section];
+                if self.summaries.len() == SUMMARIES_MAX {
+                    self.summaries.drain(SUMMARIES_MAX / 2..SUMMARIES_MAX * 3 / 4);
                 }
+                self.summaries.push(Summary { row: rows_before + row + 1, label, numbers: numbers.clone(), above });
+            } else {
+                add_to(&mut self.items);
+                add_to(&mut self.section);
             }
-            self.last_called.push(line);
-            if self.last_called.len() > CALLED_MAX {
-                self.last_called.remove(0);
-            }
+            add_to(&mut self.all);
         }
     }
 
     /// Once all rows have been added.
     fn judge(&self, origin: &str) -> Result<()> {
-        if let Some((line, column)) = self.total() {
+        if let Some((summary, place)) = self.total().or_else(|| self.subtotal()) {
+            let column = &self.target.table.columns[self.target.positions[place]].name;
             let message =
-                format!("{origin}: row {} is a total of column \"{column}\", and would double its sum", line.number);
+                format!("{origin}: row {} is a total of column \"{column}\", and would double its sum", summary.row);
             return Err(Error::new(Code::BAD_COPY, message).with_hint(
                 "No rows were loaded. Remove that line. To keep it as a row, create the table first, and load it without INFER.",
             ));
@@ -169,41 +235,44 @@ impl Totals {
         Ok(())
     }
 
-    /// A line that is a total, and a column that it adds up.
-    fn total(&self) -> Option<(&Line, &str)> {
-        let sums = self.all.iter().zip(&self.called).zip(self.target.given());
-        sums.enumerate().find_map(|(place, ((all, called), column))| {
-            let own = |line: &Line| number(&line.values[place], column.ty);
-            let items = all.total - called.total;
-            let is_called_total = |line: &&Line| {
-                // The sum of the items, or of all other rows, or one of the subtotals that together make the former.
-                let fits =
-                    |own| is_about(own, items) || is_about(own, all.total - own) || is_about(called.total, items);
-                all.terms > called.terms && own(line).is_some_and(fits)
+    /// A line that is called a total or is alone without a label, and a column that it adds up.
+    fn total(&self) -> Option<(&Summary, usize)> {
+        self.summaries.iter().rev().find_map(|summary| {
+            let terms_min = match summary.label {
+                Label::Total => 1,
+                Label::Blank(place) if self.blanks[place] > 1 => return None,
+                Label::WithTheWord | Label::Blank(_) => 2,
             };
-            let is_bare_total = |line: &&Line| {
-                // 1, 2 and 3 are more likely to count than to add up.
-                let fits = |own: f64| own != 3.0 && (is_about(own, all.total - own) || is_about(own, items - own));
-                all.terms > 2 && own(line).is_some_and(fits)
-            };
-            let mut alone = self.unlabelled.iter().filter_map(|lines| lines.iter().exactly_one().ok());
-            let line = self.last_called.iter().rfind(is_called_total).or_else(|| alone.find(is_bare_total))?;
-            Some((line, column.name.as_str()))
+            let others = self.all.iter().zip(&summary.numbers).map(|(all, own)| all.with(own.unwrap_or(0.0), -1));
+            let may_have_footers = summary.label == Label::Total || self.rows - summary.row <= FOOTERS_MAX;
+            let above = summary.above[..2].iter().filter(|_| may_have_footers);
+            let place = [&others.collect_vec(), &self.items]
+                .into_iter()
+                .chain(above)
+                .find_map(|sums| summary.adds_up(sums, terms_min));
+            Some((summary, place?))
         })
+    }
+
+    /// One of several summaries that each add up their section or all items, as those of a `ROLLUP` do.
+    fn subtotal(&self) -> Option<(&Summary, usize)> {
+        let adds_up = |summary: &Summary, terms_min| {
+            summary.adds_up(&summary.above[2], terms_min).or_else(|| summary.adds_up(&self.items, terms_min))
+        };
+        let are_all_sums =
+            self.summaries.len() > 1 && self.summaries.iter().all(|summary| adds_up(summary, 1).is_some());
+        self.summaries.iter().filter(|_| are_all_sums).find_map(|summary| Some((summary, adds_up(summary, 2)?)))
     }
 
     fn sign_of_last_line(&self) -> Option<String> {
         let (last, has_gap) = self.last.as_ref().filter(|_| self.rows > 1)?;
-        let is_qualifier = |word: &str| QUALIFIERS.contains(&word.to_lowercase().as_str());
-        let is_only_a_label =
-            |text: &str| words(text).filter(|word| !is_qualifier(word)).exactly_one().is_ok_and(is_label);
-        let label = last.values.iter().find_map(|value| match value {
-            Value::Text(text) if is_only_a_label(text) => Some(format!("says \"{text}\"")),
+        let label = last.iter().find_map(|value| match value {
+            Value::Text(text) if label_of(text) == Some(Label::Total) => Some(format!("says \"{text}\"")),
             _ => None,
         });
         let has_numbers = self.target.given().any(|column| is_number(column.ty));
         let terms_min = if *has_gap { 3 } else { 4 };
-        let sum = self.all.iter().zip(&last.values).zip(self.target.given()).find_map(|((sum, value), column)| {
+        let sum = self.all.iter().zip(last).zip(self.target.given()).find_map(|((sum, value), column)| {
             let own = number(value, column.ty).filter(|own| *own != 0.0 && sum.terms >= terms_min)?;
             let is_sum = (sum.total - 2.0 * own).abs() <= own.abs() * 1e-9;
             is_sum.then(|| format!("has the sum of column \"{}\"", column.name))

@@ -145,7 +145,7 @@ pub(crate) fn raise_format(folder: &Path) -> Result<()> {
 }
 
 /// The cluster that a folder or its store is tied to, unless both claims are missing or damaged.
-pub(crate) fn claimed_cluster(folder: &Path) -> Result<Option<u64>> {
+pub fn claimed_cluster(folder: &Path) -> Result<Option<u64>> {
     let store = folder.join(STORE_FOLDER);
     match (claimed_by(folder)?, claimed_by(&store)?) {
         (Some(ours), Some(its)) if ours != its => Err(Error::Invalid(format!(

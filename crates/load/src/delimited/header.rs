@@ -85,16 +85,18 @@ pub(super) fn read(
     let line = head.first_line + reader.lines_before(reader.at);
     if header == Header::Absent || reader.rest().trim_ascii() == super::dialect::END_MARKER || reader.rest().is_empty()
     {
-        let first = reader.names().unwrap_or_default();
-        if !first.is_empty() && target.count_among(&first) == first.len() {
+        if reader.names().is_ok_and(|names| target.count_among(&names) == names.len()) {
             target
                 .remarks
                 .note(format!("line {line} has the columns' names, and is read as a row; HEADER would pass over it"));
         }
-        // `INFER` has made a column of each folder, and none of those is in the files.
-        let has_all =
-            target.rules.has_column_list || (!target.rules.keeps_values && first.len() >= target.positions.len());
-        return Ok((Columns::by_place(with_folder_values(target, paths, |_| has_all)?), head.clone()));
+        // `INFER` has made its last columns of the folders, and those are not in the files.
+        let by_folders = (target.rules.keeps_values && !target.rules.has_column_list)
+            .then(|| with_folder_values(target, paths, |_| false))
+            .transpose()?
+            .filter(|rest| target.positions.starts_with(&rest.positions));
+        let target = by_folders.map_or_else(|| with_folder_values(target, paths, |_| true), Ok)?;
+        return Ok((Columns::by_place(target), head.clone()));
     }
     refuse_json(reader.line(), header).map_err(|error| target.refusal(error, format_args!("line {line}")))?;
     let columns = reader.names().and_then(|names| {
@@ -138,9 +140,8 @@ pub(super) fn refuse_json(line: &[u8], header: Header) -> Result<()> {
 }
 
 fn columns(names: &[&str], header: Header, listed: &Target, paths: &[String]) -> Result<Columns> {
-    let has_all = header != Header::ByName && names.len() >= listed.positions.len();
-    let is_hinted = |column: &str| listed.rules.has_column_list || names.iter().any(|name| has_words(name, column));
-    let is_in_file = |column: &str| (has_all && is_hinted(column)) || !places_of(column, names).is_empty();
+    let has_all = header != Header::ByName && listed.rules.has_column_list && names.len() >= listed.positions.len();
+    let is_in_file = |column: &str| has_all || !places_of(column, names).is_empty();
     let target = with_folder_values(listed, paths, is_in_file)?;
     if header == Header::Present && target.positions.len() < listed.positions.len().min(names.len()) {
         let given = listed.positions.iter().filter(|position| !target.positions.contains(position));

@@ -29,11 +29,12 @@ pub(super) async fn read(
     for place in places.iter().filter(|_| target.rules.keeps_values) {
         parquet.check_nanoseconds(*place).await.map_err(&in_file)?;
     }
+    let own_types = places.iter().map(|place| parquet.fields()[*place].ty.clone().ok().flatten()).collect();
     // Only these are fetched, and they come in the file's order.
     let wanted = places.iter().copied().sorted().collect_vec();
     let places = places.iter().map(|place| wanted.partition_point(|other| other < place)).collect();
     let groups = stream::iter(0..parquet.row_groups().len());
     let batches = groups.then(move |group| parquet.clone().fetch(group, wanted.clone())).map_ok(stream::iter);
-    let mut adopt = target.adopter(places, origin);
+    let mut adopt = target.adopter(places, own_types, origin);
     Ok(batches.try_flatten().map_err(in_file).map(move |stored| adopt(stored?)).boxed())
 }

@@ -88,7 +88,7 @@ impl Typing {
             return;
         }
         if !is_figure(text) {
-            self.has_codes |= text.contains(|sign: char| sign.is_ascii_digit());
+            self.has_codes |= text.contains(|sign: char| sign.is_ascii_digit()) && text.trim() != "#DIV/0!";
             self.words.insert(text.to_owned());
             return;
         }
@@ -101,15 +101,12 @@ impl Typing {
         }
     }
 
-    /// Spaces around a value are no part of it, nor is the plus before a fraction.
+    /// Spaces around a value are no part of it.
     fn as_read(&self, text: &str) -> String {
-        let text = match text.trim_ascii() {
+        match text.trim_ascii() {
             text if self.notation == Notation::DecimalComma && !text.contains(':') => with_decimal_point(text),
             text => text.to_owned(),
-        };
-        text.strip_prefix('+')
-            .filter(|rest| rest.contains('.') && !rest.starts_with('-'))
-            .map_or(text.clone(), str::to_owned)
+        }
     }
 
     /// Whether some are dates, or numbers with a fraction.
@@ -164,8 +161,11 @@ fn is_amount(figure: &str) -> bool {
     let is_bare = number == figure.trim().trim_start_matches('+');
     let has_leading_zero = groups[0].len() > 1 && number.starts_with('0');
     // Addresses and telephone numbers are written so.
-    let is_dotted = separators.len() != 1 && separators.iter().all(|sign| ". ".contains(*sign));
-    let has_thousands = groups.len() < 3 || groups[1..groups.len() - 1].iter().all(|group| group.len() == 3);
+    let is_dotted = separators.len() != 1 && separators.iter().all_equal() && !separators.contains(&',');
+    // India groups by twos, which only a decimal part tells from a list.
+    let least = if separators.iter().all_equal() { 3 } else { 2 };
+    let has_thousands =
+        groups.len() < 3 || groups[1..groups.len() - 1].iter().all(|group| (least..=3).contains(&group.len()));
     separators.iter().all(|sign| ",.'’".contains(*sign) || sign.is_whitespace())
         && has_thousands
         && !has_leading_zero

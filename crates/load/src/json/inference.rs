@@ -1,5 +1,7 @@
 //! The columns that `INFER` makes of objects' keys.
 
+use std::collections::HashMap;
+
 use exact::{Code, Error, Result, Type};
 use futures::TryStreamExt;
 use lake::{Shape, places_of};
@@ -12,6 +14,8 @@ use crate::files::{Notation, Typing};
 
 /// As many as a table can have.
 const MAX_KEYS: usize = 1600;
+/// Of each key. Versions and codes are few, and amounts many.
+const SPELLINGS_MAX: usize = 1000;
 
 /// Each key so far.
 pub(crate) struct Keys {
@@ -71,6 +75,10 @@ impl Keys {
 struct Values {
     /// Of the numbers and the strings.
     typing: Typing,
+    /// For the first numbers in strings, without their last zeros, how long each was with them.
+    spellings: HashMap<String, usize>,
+    /// Whether two strings spell one number, as the versions `"1.1"` and `"1.10"` do.
+    has_twins: bool,
     has_numbers: bool,
     has_strings: bool,
     has_booleans: bool,
@@ -80,7 +88,15 @@ struct Values {
 impl Values {
     fn new() -> Values {
         let typing = Typing::new(Notation::Json);
-        Values { typing, has_numbers: false, has_strings: false, has_booleans: false, has_documents: false }
+        Values {
+            typing,
+            spellings: HashMap::new(),
+            has_twins: false,
+            has_numbers: false,
+            has_strings: false,
+            has_booleans: false,
+            has_documents: false,
+        }
     }
 
     fn see(&mut self, json: &str) {
@@ -90,7 +106,16 @@ impl Values {
             b'[' | b'{' => self.has_documents = true,
             b'"' => {
                 self.has_strings = true;
-                self.typing.see(&string_of(json).unwrap_or_default());
+                let text = string_of(json).unwrap_or_default();
+                self.typing.see(&text);
+                if self.spellings.len() < SPELLINGS_MAX
+                    && !self.typing.is_settled()
+                    && Shape::of(&text).ty().is_number()
+                {
+                    let number =
+                        if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { &text };
+                    self.has_twins |= *self.spellings.entry(number.to_owned()).or_insert(text.len()) != text.len();
+                }
             }
             _ => {
                 self.has_numbers = true;
@@ -106,7 +131,7 @@ impl Values {
             return Ok((if is_mixed { Type::Jsonb } else { Type::Bool }, None));
         }
         // Programs write amounts and dates as strings. A string of mere digits is a code, or it would have been a number.
-        if !self.has_numbers && !self.typing.has_amounts_or_dates() {
+        if !self.has_numbers && (self.has_twins || !self.typing.has_amounts_or_dates()) {
             return Ok((Type::Text, None));
         }
         let (ty, notice) = self.typing.settle(column)?;

@@ -4,7 +4,6 @@
 //! DIR/cluster.json   each node's address for clients, folder, process and command
 //! DIR/credentials/   outside the nodes' folders, so that a node can lose its own
 //! DIR/credentials/roll/   an empty file for each node that has started with those, named by its peer address
-//! DIR/founding       there until the cluster has first served
 //! DIR/node-N/        all the state of node N
 //! DIR/node-N.log
 //! ```
@@ -28,7 +27,6 @@ use tokio::time::{Instant, sleep};
 
 const DESCRIPTION: &str = "cluster.json";
 const CREDENTIALS: &str = "credentials";
-const FOUNDING: &str = "founding";
 const ROLL: &str = "roll";
 const SEEDS: usize = 5;
 const START_WITHIN: Duration = Duration::from_secs(300);
@@ -141,9 +139,6 @@ async fn start(folder: &Path, description: &mut Description, children: &mut Vec<
     // A node that has signed the roll may hold a cluster, whatever has become of the other files here.
     let is_fresh =
         !folder.join(DESCRIPTION).try_exists()? && fs::read_dir(folder.join(CREDENTIALS).join(ROLL))?.next().is_none();
-    if is_fresh {
-        File::create(folder.join(FOUNDING))?;
-    }
     for node in &mut description.nodes {
         // Otherwise whatever has the port would be taken for the node.
         drop(std::net::TcpListener::bind(&node.sql).with_context(|| format!("cannot listen on {}", node.sql))?);
@@ -158,7 +153,7 @@ async fn start(folder: &Path, description: &mut Description, children: &mut Vec<
     }
     fs::write(folder.join(DESCRIPTION), serde_json::to_string_pretty(description)? + "\n")?;
     tokio::select! {
-        served = await_service(folder, &description.nodes) => served,
+        served = await_service(folder, &description.nodes, is_fresh) => served,
         failed = watch_for_exits(children, &description.nodes) => failed,
         Err(error) = recover(folder, &description.nodes), if !is_fresh => Err(error),
     }
@@ -193,15 +188,16 @@ async fn recover(folder: &Path, nodes: &[Node]) -> Result<()> {
     Ok(())
 }
 
-async fn await_service(folder: &Path, nodes: &[Node]) -> Result<()> {
+async fn await_service(folder: &Path, nodes: &[Node], is_fresh: bool) -> Result<()> {
     // At any later start, `init` would found a second cluster on an emptied node.
-    let is_founding = folder.join(FOUNDING).try_exists()?;
-    if is_founding && nodes.len() < FOUNDERS_WITHOUT_INIT_MIN {
+    if is_fresh && nodes.len() < FOUNDERS_WITHOUT_INIT_MIN {
         Remote::new(&nodes[0].peer, Some(&folder.join(CREDENTIALS)))?.init().await?;
     }
     let (began, mut has_reported) = (Instant::now(), false);
     for node in nodes {
-        while !cluster::has_retired(&node.data) && TcpStream::connect(&node.sql).await.is_err() {
+        // A node that waits for `init` has its port open, to say so.
+        let is_in_a_cluster = || cluster::claimed_cluster(&node.data).is_ok_and(|cluster| cluster.is_some());
+        while !cluster::has_retired(&node.data) && !(is_in_a_cluster() && TcpStream::connect(&node.sql).await.is_ok()) {
             ensure!(began.elapsed() < START_WITHIN, "the node for {} does not serve:\n{}", node.sql, log_tail(node)?);
             // Its log may ask for a command, which needs the nodes running.
             if began.elapsed() > REPORT_AFTER && !std::mem::replace(&mut has_reported, true) {
@@ -209,10 +205,6 @@ async fn await_service(folder: &Path, nodes: &[Node]) -> Result<()> {
             }
             sleep(POLL).await;
         }
-    }
-    if is_founding {
-        fs::remove_file(folder.join(FOUNDING))?;
-        File::open(folder)?.sync_all()?;
     }
     Ok(())
 }

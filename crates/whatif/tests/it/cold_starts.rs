@@ -186,6 +186,7 @@ fn up_founds_no_second_cluster_on_emptied_disks() -> Result<()> {
         || fs::read_to_string(service.data(0).with_extension("log")).is_ok_and(|log| log.contains("cluster init"));
     crate::governing::eventually("the node asks for `init`", asks);
     std::thread::sleep(Duration::from_secs(2));
+    assert!(up.0.try_wait()?.is_none(), "`up` says that the nodes serve");
     assert!(order_with(&service, &["init"], &peer)?.contains("is founded"));
     assert!(up.0.wait()?.success());
     Ok(())

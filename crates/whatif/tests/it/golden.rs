@@ -10,9 +10,12 @@ fn golden_scripts() {
     let scripts = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden")).unwrap();
     // `GOLDEN=lateral,order` runs only the scripts with one of these in their names.
     let chosen = std::env::var("GOLDEN").unwrap_or_default();
+    let is_chosen =
+        |script: &std::fs::DirEntry| chosen.split(',').any(|part| script.file_name().to_string_lossy().contains(part));
+    let scripts = Vec::from_iter(scripts.map(Result::unwrap).filter(is_chosen));
+    assert!(!scripts.is_empty(), "no script is called so");
     let failures: Vec<_> = scripts
-        .map(Result::unwrap)
-        .filter(|script| chosen.split(',').any(|part| script.file_name().to_string_lossy().contains(part)))
+        .iter()
         .filter_map(|script| bench::golden::run(&service, &script.path()).err())
         .map(|error| error.to_string())
         .collect();

@@ -102,7 +102,7 @@ fn a_marker_that_cannot_be_looked_at_is_not_taken_for_absent() {
 #[test]
 fn a_new_field_never_takes_the_place_of_a_folders_value() {
     let mut node = Loading::start("id integer, amount integer, month integer");
-    node.write("named/month=4/a.csv", "id,amount,seconds\n2,20,600\n");
+    node.write("named/month=4/a.csv", "id,amount,seconds_per_month\n2,20,600\n");
     assert_says(node.copy("FROM '~/named' (FORMAT csv, HEADER)"), &["22P04", "folders give (month)"]);
     assert_eq!(node.copy("FROM '~/named' (FORMAT csv, HEADER BY NAME)"), "2|20|4");
     assert_eq!(node.copy("(id, amount, month) FROM '~/named' (FORMAT csv, HEADER)"), "2|20|600");
@@ -112,7 +112,10 @@ fn a_new_field_never_takes_the_place_of_a_folders_value() {
     assert_eq!(node.run(load), "1|10|3");
     node.write("bare/month=4/a.csv", "2,20\n");
     assert_eq!(node.run(load), "1|10|3 2|20|4");
-    assert_eq!(node.copy("FROM '~/bare' (FORMAT csv)"), "1|10|3 2|20|4");
+    node.run("CREATE TABLE wider (id integer, month integer, amount integer)");
+    for infers in ["", ", INFER"] {
+        assert_says(node.run(&format!("COPY wider FROM '~/bare' (FORMAT csv{infers})")), &["22P04", "missing data"]);
+    }
     node.write("bare/month=5/a.csv", "3,30,600\n");
     assert_says(node.run(load), &["22P04", "extra data"]);
 }

@@ -173,6 +173,9 @@ fn a_stray_among_numbers_or_dates_is_an_error_with_the_option_that_reads_it() {
         (["9.90", "49", "n/a"], "n/a", "NULL 'n/a'"),
         (["#N/A", "#N/A", "49"], "#N/A", "NULL '#N/A'"),
         (["9.90", "NaN", "49"], "NaN", "NULL 'NaN'"),
+        (["9.90", "#DIV/0!", "49"], "#DIV/0!", "NULL '#DIV/0!'"),
+        (["9.90", "1 249.50", "49"], "1 249.50", "thousands"),
+        (["9.90", "\"1,23,456.00\"", "49"], "1,23,456.00", "thousands"),
         (["9.90", "-", "49"], "-", "NULL '-'"),
         (["on request", "9.90", "on request"], "on request", "NULL 'on request'"),
         (["9.90", "\"\"", "49"], "", "FORCE_NULL"),
@@ -189,7 +192,7 @@ fn a_stray_among_numbers_or_dates_is_an_error_with_the_option_that_reads_it() {
         assert_says(node.run("TABLE u"), &["42P01"]);
         if way.ends_with('\'') {
             inferred(&mut node, &sheet_of(&values), &format!("HEADER, {way},"));
-            assert_ne!(node.run("SELECT DISTINCT pg_typeof(fee)::text FROM u"), "text", "{values:?}");
+            assert_eq!(node.run("SELECT count(fee - fee) > 0 FROM u"), "t", "{values:?}");
             assert_eq!(node.run("SELECT count(*) FROM u"), "3", "{values:?}");
         }
     }
@@ -215,6 +218,7 @@ fn so_it_is_in_json() {
         assert_says(load(&values, ""), &["22P02", "fee", null]);
         assert_eq!(load(&values, &format!(", {null}")), most);
     }
+    assert_eq!(load(&[r#""1.1""#, r#""10.2""#, r#""9.1""#, r#""1.10""#], ""), "9.1");
     assert_eq!(load(&[r#""9""#, r#""10""#, r#""01067""#], ""), "9");
     assert_eq!(load(&[r#""1.9""#, r#""1.10""#, r#""1.2.3""#], ""), "1.9");
     assert_eq!(load(&[r#""\\N""#], ""), r"\N");
@@ -228,9 +232,12 @@ fn a_line_of_totals_is_an_error_wherever_it_stands_and_in_every_format() {
         ("a,9.90\nb,40.00\n,49.90\n", Some(3)),
         ("Grand total:,50\na,9.90\nb,40.00\n", Some(1)),
         ("a,9.90\nb,40.00\nSumme 2026,49.90\n,\nPrices in euros,\n", Some(3)),
-        ("a,1.5\nb,2\nTotal north,3.5\nc,7\nTotal south,7\n", Some(5)),
+        ("a,1.5\nb,2\nTotal north,3.5\nc,7\nTotal south,7\n", Some(3)),
         ("a,1.5\nb,2\nSubtotal,3.5\nc,7\nSubtotal,7\n,10.5\n", Some(6)),
+        ("a,10\nb,20\nc,60\nTotal,90\nAverage,30\n", Some(4)),
+        ("a,10\nb,20\n,30\nc,25\nd,35\n,60\n,90\n", Some(3)),
         ("a,10\nb,20\nc,30\nd,60\n", None),
+        ("Basic,24\nTotal Unlimited,24\n", None),
         ("a,10\nb,20\nTotal Wireless,5\n", None),
         ("a,10\n,20\n,30\n", None),
         ("a,1\nb,2\n,3\n", None),
@@ -266,6 +273,7 @@ fn a_notice_names_the_value_that_made_numbers_or_dates_text() {
         (["10115", "01067", "n/a"], "01067", ""),
         (["1.2", "1.2.3", "1.3"], "1.2.3", ""),
         (["100", "100.200.300", "200"], "100.200.300", ""),
+        (["+49.301234", "+49.405678", "+49.891234"], "+49.301234", ""),
         (["100", "A12", "200"], "A12", ""),
         (["4917", "+4917", "555-1234"], "+4917", ""),
     ] {
@@ -317,4 +325,15 @@ fn blank_lines_above_the_header_of_one_column_are_passed_over() {
     assert_eq!(inferred(&mut node, "Plans\n\ncode\ngold\n", "SKIP 1, HEADER,").0, "gold");
     assert_eq!(node.load("\ncode\ngold\n", "FORMAT csv, HEADER"), "gold");
     assert_eq!(node.load("\ngold\nplus\n", "FORMAT csv, HEADER"), "gold plus");
+}
+
+#[test]
+fn a_word_or_a_blank_is_no_total_if_another_number_tells_against_it() {
+    let mut node = Loading::start("unused integer");
+    let plan = |id| if id % 2 == 1 { "Basic,9.90" } else { "Total Unlimited,49" };
+    let customers = String::from_iter((1..=500).map(|id| format!("{id},{}\n", plan(id))));
+    for (rows, count) in [(&*customers, "500"), (",2,7\na,1,30.5\nb,1,2.5\n", "3")] {
+        inferred(&mut node, &format!("a,b,c\n{rows}"), "HEADER,");
+        assert_eq!(node.run("SELECT count(*) FROM u"), count);
+    }
 }

@@ -115,7 +115,7 @@ impl JsonHandler for Confined {
         predicate: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
         // The kernel would take it for a commit that changes nothing.
-        if let Some(empty) = files.iter().find(|file| file.size == 0) {
+        if let Some(empty) = files.iter().find(|file| file.size < "{}\r\n".len() as u64) {
             let name = empty.location.path().rsplit('/').next().unwrap_or_default();
             return Err(KernelError::file_not_found(format!("its commit {name} is empty")));
         }

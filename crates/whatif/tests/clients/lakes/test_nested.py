@@ -59,6 +59,7 @@ class Nested(lake.LakeTest):
 
     def test_infer_cuts_no_nanoseconds_off_a_list_of_sparks_timestamps(self) -> None:
         (file,) = Parquet(FOLDER, ROWS).data_files()
+        self.run_sql("SET TIME ZONE 'Europe/Paris'")
         for nanoseconds in (1000, 1001):
             times = pa.table({"times": pa.array([[nanoseconds]], pa.list_(pa.timestamp("ns")))})
             pq.write_table(times, file, use_deprecated_int96_timestamps=True, store_schema=False)
