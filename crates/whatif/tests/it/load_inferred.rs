@@ -226,7 +226,9 @@ fn so_it_is_in_json() {
 
 #[test]
 fn a_line_of_totals_is_an_error_wherever_it_stands_and_in_every_format() {
-    let mut node = Loading::start("plan text, fee numeric(6,2)");
+    let mut node = Loading::start("unused integer");
+    // One shard keeps the lines' order.
+    node.run("DROP TABLE t; CREATE TABLE t (plan text, fee numeric(6,2)) DISTRIBUTED REPLICATED");
     for (rows, total) in [
         ("a,9.90\nb,40.00\nTotal,49.90\n", Some(3)),
         ("a,9.90\nb,40.00\n,49.90\n", Some(3)),
