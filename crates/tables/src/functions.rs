@@ -22,6 +22,7 @@ impl Transaction {
     /// All that have this name.
     pub async fn functions_named(&self, name: &str) -> Result<Vec<Arc<Entry>>> {
         let (snapshot, prefix) = (self.snapshot().await?, format!("{name}("));
+        self.read.lock().note_overloads(&prefix);
         let mut names: BTreeSet<_> =
             snapshot.starting_with(&prefix).chain(snapshot.in_doubt()).map(str::to_owned).collect();
         names.extend(self.state.lock().changes.keys().cloned());

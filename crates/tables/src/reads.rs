@@ -30,6 +30,8 @@ pub enum Aspect {
 #[derive(Default)]
 pub(crate) struct Reads {
     names: BTreeMap<String, Aspect>,
+    /// The names of the functions that were looked for, each with its opening parenthesis. A call depends on which overloads there are.
+    overloads: BTreeSet<String>,
     /// What was read of all names.
     listed: Option<Aspect>,
     /// The tables whose rows have decided whether a write keeps a constraint, each with the number of the last such check.
@@ -63,20 +65,32 @@ impl Reads {
         }
     }
 
+    /// Notes that the names with this prefix were listed, which is a function's name and a parenthesis.
+    pub fn note_overloads(&mut self, prefix: &str) {
+        if self.overloads.len() >= NAMES_MAX || prefix.len() > NAME_BYTES_MAX {
+            self.note_listing(Aspect::Definition);
+        } else if !self.overloads.contains(prefix) {
+            self.overloads.insert(prefix.to_owned());
+        }
+    }
+
     pub fn note_listing(&mut self, aspect: Aspect) {
         self.listed = self.listed.max(Some(aspect));
     }
 
     /// Whether anything was read of this name.
     pub fn has(&self, name: &str) -> bool {
-        self.listed.is_some() || self.names.contains_key(name)
+        let is_overload = |(at, _): (usize, &str)| self.overloads.contains(&name[..=at]);
+        self.listed.is_some()
+            || self.names.contains_key(name)
+            || name.rmatch_indices('(').next().is_some_and(is_overload)
     }
 
     /// The names that must stay as they are until the commit is made, beside those that it writes. Absent if all must.
     pub fn to_keep(&self, is_written: impl Fn(&str) -> bool) -> Option<Vec<String>> {
         let others = self.names.iter().filter(|(name, _)| !is_written(name));
         let definitions = others.clone().filter(|(_, aspect)| **aspect == Aspect::Definition).count();
-        (self.listed.is_none() && definitions <= DEFINITIONS_KEPT_MAX)
+        (self.listed.is_none() && self.overloads.is_empty() && definitions <= DEFINITIONS_KEPT_MAX)
             .then(|| others.map(|(name, _)| name.clone()).collect())
     }
 
@@ -84,6 +98,9 @@ impl Reads {
     pub async fn check(&self, base: &Names, now: &Names) -> Result<()> {
         for (name, aspect) in &self.names {
             check_unchanged(base, now, name, *aspect).await?;
+        }
+        for name in Vec::from_iter(self.overloads.iter().flat_map(|prefix| now.starting_with(prefix))) {
+            check_unchanged(base, now, name, Aspect::Definition).await?;
         }
         let Some(aspect) = self.listed else { return Ok(()) };
         let all: BTreeSet<_> =

@@ -281,6 +281,7 @@ impl SearchPath {
 
     fn has_function(&self, name: &str) -> bool {
         let prefix = format!("{name}(");
+        self.read.lock().note_overloads(&prefix);
         let mut all = self.committed.starting_with(&prefix).chain(self.own.keys().map(String::as_str));
         // Only an entry tells its kind, and reading one may take I/O.
         let may_be_one = |identity: &str| match self.own.contains_key(identity) {
