@@ -8,8 +8,8 @@ Found by: a tester (a model) of the new types and functions
 
 **Cause.** A signature has one type for both. A call passed for a `text`, as a built-in function's does. By reading, a column also kept its own kind on its way into a body, or out of one.
 
-**Fix.** Neither kind is known of what goes in or comes out, so a value whose spaces would matter is refused, as the manual says.
+**Fix.** At first neither kind was known of what goes in or comes out, and a value whose spaces would matter was refused. Now the signature [records both](varchar_overload_replaces_the_text_one.md), for parameters and results, and the answer is PostgreSQL's.
 
 **Test.** `golden/functions_of_characters.slt`.
 
-**Cost.** Such a value needs a cast. To keep the kind in the signature would spare that.
+**Cost.** A function of 0.6 is still refused such a value, until it is made again.

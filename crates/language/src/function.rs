@@ -11,7 +11,6 @@
 //! So a capture's text has the definition that it was made with, and the tables of a body are found like any others. Only the binder
 //! knows the arguments' types, so a call is given all definitions of its name that could take so many.
 
-use std::fmt;
 use std::ops::Range;
 
 use exact::{Error, Function, Result, Type};
@@ -32,6 +31,8 @@ pub(crate) const CYCLE: &str = "as being defined";
 pub(crate) const WITHHELD: &str = "as withheld";
 /// The functions that carry a definition.
 pub(crate) const CARRIERS: [&str; 3] = [DEFINITION, CYCLE, WITHHELD];
+
+const VARCHAR: &str = "character varying";
 
 /// `CREATE [OR REPLACE] FUNCTION`
 #[derive(Clone, Debug)]
@@ -55,6 +56,9 @@ pub struct Signature {
     pub body: String,
     /// Whether that is a string. Then its names are looked up at each call, and nothing keeps them from being dropped.
     pub is_quoted: bool,
+    /// For each column of its result, as [`FunctionParameter::is_varchar`].
+    #[serde(default)]
+    pub results_are_varchar: Vec<Option<bool>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +67,9 @@ pub struct FunctionParameter {
     pub ty: Type,
     /// As written.
     pub default: Option<String>,
+    /// For a text or an array of texts: whether it was declared as a `varchar`. Absent for other types, and if that was not recorded.
+    #[serde(default)]
+    pub is_varchar: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,18 +101,46 @@ impl Signature {
 
     /// As between the parentheses of `CREATE FUNCTION`.
     pub fn listed(&self, with_defaults: bool) -> String {
-        let listed = |FunctionParameter { name, ty, default }: &FunctionParameter| {
+        let listed = |FunctionParameter { name, ty, default, is_varchar }: &FunctionParameter| {
             let default = default.as_ref().filter(|_| with_defaults).map(|default| format!("DEFAULT {default}"));
-            [name.as_deref().map(quote), Some(ty.name().to_owned()), default].into_iter().flatten().join(" ")
+            [name.as_deref().map(quote), Some(type_name(*ty, *is_varchar).to_owned()), default]
+                .into_iter()
+                .flatten()
+                .join(" ")
         };
         self.parameters.iter().map(listed).join(", ")
     }
 
-    /// All that the binder needs, as a string.
+    /// As after `RETURNS`.
+    pub fn result(&self) -> String {
+        let name = |at: usize, ty: &Type| type_name(*ty, self.result_is_varchar(at));
+        match &self.returns {
+            Returns::Value(ty) => name(0, ty).to_owned(),
+            Returns::SetOf(ty) => format!("SETOF {}", name(0, ty)),
+            Returns::Table(columns) => {
+                let listed =
+                    columns.iter().enumerate().map(|(at, (own, ty))| format!("{} {}", quote(own), name(at, ty)));
+                format!("TABLE({})", listed.format(", "))
+            }
+        }
+    }
+
+    /// As [`FunctionParameter::is_varchar`], for the column of its result at this place.
+    pub fn result_is_varchar(&self, at: usize) -> Option<bool> {
+        *self.results_are_varchar.get(at)?
+    }
+
+    /// Whether it has texts, and has recorded which of them are `varchar`s.
+    pub fn tells_varchars(&self) -> bool {
+        self.parameters.iter().map(|it| &it.is_varchar).chain(&self.results_are_varchar).any(Option::is_some)
+    }
+
+    /// All that the binder needs, as a string. Without `EXACT`, a `text` in it may have been declared as a `varchar`.
     fn heading(&self, name: &str) -> String {
         let (name, strict) = (name.rsplit('.').next().unwrap_or_default(), if self.is_strict { " STRICT" } else { "" });
         let stable = if self.is_volatile() { "" } else { " STABLE" };
-        string_literal(&format!("{}({}) RETURNS {}{strict}{stable}", quote(name), self.listed(true), self.returns))
+        let (parameters, exact) = (self.listed(true), if self.tells_varchars() { " EXACT" } else { "" });
+        string_literal(&format!("{}({parameters}) RETURNS {}{strict}{stable}{exact}", quote(name), self.result()))
     }
 
     /// The argument that carries the definition.
@@ -131,24 +166,22 @@ impl Signature {
     }
 }
 
-impl fmt::Display for Returns {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Returns::Value(ty) => f.write_str(ty.name()),
-            Returns::SetOf(ty) => write!(f, "SETOF {}", ty.name()),
-            Returns::Table(columns) => {
-                write!(
-                    f,
-                    "TABLE({})",
-                    columns.iter().map(|(name, ty)| format!("{} {}", quote(name), ty.name())).format(", ")
-                )
-            }
-        }
+fn type_name(ty: Type, is_varchar: Option<bool>) -> &'static str {
+    match (ty, is_varchar) {
+        (Type::Array(_), Some(true)) => "character varying[]",
+        (_, Some(true)) => VARCHAR,
+        _ => ty.name(),
     }
 }
 
 pub(crate) fn identity(name: &str, parameters: &[FunctionParameter]) -> String {
-    format!("{name}({})", parameters.iter().map(|parameter| parameter.ty.name()).format(", "))
+    format!("{name}({})", parameters.iter().map(|it| type_name(it.ty, it.is_varchar)).format(", "))
+}
+
+/// The same [identity](Signature::identity) with `text` for each `varchar`, as it is if the function has not recorded those.
+pub fn identity_of_texts(identity: &str) -> String {
+    let (name, types) = identity.split_at(function_name(identity).len());
+    format!("{name}{}", types.replace(VARCHAR, Type::Text.name()))
 }
 
 /// The name in a function's [identity](Signature::identity).
@@ -159,7 +192,8 @@ pub fn function_name(identity: &str) -> &str {
 /// Whether some function could have this [identity](Signature::identity).
 pub fn is_identity(name: &str) -> bool {
     let Some((_, types)) = name.strip_suffix(')').and_then(|name| name.rsplit_once('(')) else { return false };
-    types.is_empty() || types.split(", ").all(|name| crate::parse::type_named(name).is_some_and(|ty| ty.name() == name))
+    let is_a_type = |name: &str| crate::parse::type_named(name).is_some_and(|ty| ty.name() == name);
+    types.is_empty() || types.replace(VARCHAR, Type::Text.name()).split(", ").all(is_a_type)
 }
 
 /// Whether a call of this name is never one of a user's function.

@@ -44,8 +44,8 @@ pub use constraint::{CheckText, DropIndex, KeyKind, ReferenceOptions, WrittenCon
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use external::{CatalogTable, CreateExternalTable, StoredAs, Whereabouts};
 pub use function::{
-    CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, definitions_in, function_name, is_built_in,
-    is_identity, stands_for, without_definitions,
+    CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, definitions_in, function_name,
+    identity_of_texts, is_built_in, is_identity, stands_for, without_definitions,
 };
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;

@@ -3,7 +3,7 @@
 use exact::{Code, Error, Result};
 use language::{Command, CreateFunction, Mention, Privilege, Signature, Statement, Table, is_built_in, is_temporary};
 use statement::Call;
-use tables::{Body, Entry, Grant, Kind, View};
+use tables::{Body, Entry, Grant, Kind, Transaction, View};
 
 use crate::access;
 use crate::names::Resolver;
@@ -17,14 +17,15 @@ pub(crate) async fn create(call: &Call, resolver: Resolver<'_>, create: &CreateF
         return Err(refusal.with_hint("Choose another name.").at(name.position));
     }
     let identity = signature.identity(&name.text);
-    let old = call.transaction.find(&identity).await?.map(|found| found.entry);
+    let old_identity = call.transaction.identity_meant(&identity).await?;
+    let old = call.transaction.find(&old_identity).await?.map(|found| found.entry);
     let mut entry = Entry::new(call.user.reference(), Table::of_fields(&identity, &[]), vec![], Body::Schema);
     match &old {
         Some(old) if create.or_replace => {
             call.user.check_may_remove(old, Kind::Function)?;
             check_replaces(signature, old.signature().expect("it is a function"))?;
         }
-        Some(_) => return Err(Error::new(Code::new(b"42723"), format!("function {identity} already exists"))),
+        Some(_) => return Err(Error::new(Code::new(b"42723"), format!("function {old_identity} already exists"))),
         None => {
             entry.annotations = Box::pin(call.admit_new(Kind::Function, &identity)).await?;
             let to_all = Grant { grantee: None, privilege: Privilege::Execute, grantor: None, is_grantable: false };
@@ -32,7 +33,8 @@ pub(crate) async fn create(call: &Call, resolver: Resolver<'_>, create: &CreateF
         }
     }
     let resolver = Resolver { scenario: None, ..resolver };
-    let text = stored_text(call, resolver, create).await.map_err(without_position)?;
+    let mut text = stored_text(call, resolver, create).await.map_err(without_position)?;
+    text.inputs.retain(|input| !signature.is_quoted && input.name != old_identity);
     entry.body = Body::Function(signature.clone(), text);
     let entry = match old {
         Some(old) => entry.succeeding(&old),
@@ -40,9 +42,15 @@ pub(crate) async fn create(call: &Call, resolver: Resolver<'_>, create: &CreateF
     };
     // It is checked where it stands already, so as to tell whether it calls itself.
     let with_it = call.transaction.frozen().await?;
-    with_it.put(entry.clone(), vec![]);
+    let put_in = |transaction: &Transaction| {
+        if old_identity != identity {
+            transaction.remove(&old_identity);
+        }
+        transaction.put(entry.clone(), vec![]);
+    };
+    put_in(&with_it);
     check(call, Resolver { transaction: &with_it, ..resolver }, &create.query_text).await.map_err(without_position)?;
-    call.transaction.put(entry, vec![]);
+    put_in(&call.transaction);
     Ok(Outcome::Done("CREATE FUNCTION".into()))
 }
 
@@ -53,14 +61,12 @@ async fn stored_text(call: &Call, resolver: Resolver<'_>, create: &CreateFunctio
     if is_temporary(&create.name.text) || Mention::all_in(&query)?.iter().any(|mention| is_temporary(&mention.name)) {
         return Err(Error::unsupported("a function that is temporary, or reads what is"));
     }
-    let mut text = View { dates: call.dates, is_written: true, ..call.transaction.view_of(query).await? };
+    let text = View { dates: call.dates, is_written: true, ..call.transaction.view_of(query).await? };
     let mut captures = vec![];
     for binding in text.inputs.iter().filter(|_| create.signature.is_quoted).chain(&text.asked) {
         let found = call.transaction.find_by_id(binding.id, &binding.name).await?;
         captures.extend(found.filter(|found| found.entry.kind() == Kind::Capture).map(|_| binding.clone()));
     }
-    text.inputs
-        .retain(|input| !create.signature.is_quoted && input.name != create.signature.identity(&create.name.text));
     Ok(View { asked: captures, ..text })
 }
 
@@ -79,7 +85,9 @@ fn check_replaces(new: &Signature, old: &Signature) -> Result<()> {
     let renamed =
         old.parameters.iter().zip(&new.parameters).find(|(old, new)| old.name.is_some() && old.name != new.name);
     let message = match renamed.and_then(|(old, _)| old.name.as_ref()) {
-        _ if new.returns != old.returns => "cannot change return type of existing function".to_owned(),
+        _ if new.returns != old.returns || (old.tells_varchars() && new.result() != old.result()) => {
+            "cannot change return type of existing function".to_owned()
+        }
         Some(name) => format!("cannot change name of input parameter \"{name}\""),
         None if new.defaults() < old.defaults() => "cannot remove parameter defaults from existing function".to_owned(),
         None => return Ok(()),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{FunctionCall, Kind, Name, Signature, function_name};
+use language::{FunctionCall, Kind, Name, Signature, function_name, identity_of_texts};
 
 use crate::entry::{Body, Entry};
 use crate::records::Binding;
@@ -38,12 +38,25 @@ impl Transaction {
     /// The name of the entry that a statement means, which may have left the types out.
     pub async fn function_meant(&self, name: &Name) -> Result<String> {
         match &self.functions_named(&name.text).await?[..] {
-            [] => Ok(name.text.clone()),
+            [] => self.identity_meant(&name.text).await,
             [only] => Ok(only.table.name.clone()),
             _ => Err(Error::new(Code::new(b"42725"), format!("function name \"{}\" is not unique", name.text))
                 .with_hint("List the types of its parameters.")
                 .at(name.position)),
         }
+    }
+
+    /// The same for a name with types. A function that has not recorded which of its texts are `varchar`s answers to either.
+    pub async fn identity_meant(&self, identity: &str) -> Result<String> {
+        let of_texts = identity_of_texts(identity);
+        if of_texts != identity
+            && self.find_readable(identity).await?.is_none()
+            && let Some(found) = self.find_readable(&of_texts).await?
+            && found.entry.signature().is_some_and(|signature| !signature.tells_varchars())
+        {
+            return Ok(of_texts);
+        }
+        Ok(identity.to_owned())
     }
 
     /// Those that a call could mean, whatever the types of its arguments.
@@ -58,17 +71,27 @@ impl Transaction {
         let mut functions = self.functions_for(call).await?;
         if let Body::Scenario(scenario) = &holder.body {
             // It keeps none from being dropped, and so goes by their types. Another must not take the place of one that is gone.
-            let known = Vec::from_iter(scenario.functions.iter().filter(|it| function_name(it) == call.name.name));
-            for identity in &known {
-                if self.find(identity).await?.is_none_or(|found| found.entry.kind() != Kind::Function) {
-                    return Err(Mismatch::Gone.of_function(identity, holder));
-                }
+            let mut known = vec![];
+            for identity in scenario.functions.iter().filter(|it| function_name(it) == call.name.name) {
+                let now = self.function_known_as(identity, &scenario.functions).await?;
+                known.push(now.ok_or_else(|| Mismatch::Gone.of_function(identity, holder))?.id);
             }
-            functions.retain(|function| known.is_empty() || known.contains(&&function.table.name));
+            functions.retain(|function| known.is_empty() || known.contains(&function.id));
         } else if functions.iter().any(|function| holder.reads(function.id)) {
             functions.retain(|function| holder.reads(function.id) || holder.id == function.id);
         }
         Ok(functions)
+    }
+
+    /// The function that a scenario has recorded by this identity, among `all` of its own. One that had not recorded its `varchar`s
+    /// gets them into its name when it is replaced.
+    async fn function_known_as(&self, identity: &str, all: &[String]) -> Result<Option<Arc<Entry>>> {
+        if let Some(found) = self.find(identity).await?.filter(|found| found.entry.kind() == Kind::Function) {
+            return Ok(Some(found.entry));
+        }
+        let mut heirs = self.functions_named(function_name(identity)).await?;
+        heirs.retain(|it| identity_of_texts(&it.table.name) == identity && !all.contains(&it.table.name));
+        Ok(heirs.pop().filter(|_| heirs.is_empty()))
     }
 
     /// Those that the calls of a text could mean, which is to be stored.

@@ -37,7 +37,12 @@ impl TextType {
 
     /// That of a relation's column, which is limited to so many characters.
     pub fn of(column: &TableColumn, max_chars: Option<u32>) -> TextType {
-        match max_chars.map(|_| true).or(column.is_varchar) {
+        TextType::declared(max_chars.map(|_| true).or(column.is_varchar))
+    }
+
+    /// That of something which is known to be a `varchar`, or not to be, or neither.
+    pub fn declared(is_varchar: Option<bool>) -> TextType {
+        match is_varchar {
             Some(true) => TextType::Varchar,
             Some(false) => TextType::Text,
             None => TextType::TextOrVarchar,
@@ -64,10 +69,23 @@ impl Binder<'_> {
         }
     }
 
+    /// The same for an argument that has just been bound, or for its members.
+    pub(super) fn is_varchar_argument(&self, operand: &Operand, written: &ast::Expr) -> Option<bool> {
+        let ty = match operand.ty()? {
+            Type::Text => self.text_type(written),
+            Type::Array(_) => self.text_type_of_members(written),
+            _ => return None,
+        };
+        // A client's parameter that is a `varchar` says so.
+        let is_known = ty != TextType::TextOrVarchar || matches!(unparenthesized(written), ast::Expr::Value(_));
+        is_known.then_some(ty == TextType::Varchar)
+    }
+
     /// That of an expression which has just been bound.
     pub(super) fn text_type(&self, expr: &ast::Expr) -> TextType {
         governor::checkpoint();
         let of_name = |path: &[ast::Ident]| match self.scopes.look_up(path) {
+            _ if let Some(ty) = self.scopes.text_type_of_parameter(path) => ty,
             Ok(value) if path.len() == 1 => self.declarations.text_type_of_bare(value),
             Ok(value) => self.declarations.text_type(value),
             Err(_) => TextType::TextOrVarchar,
@@ -94,10 +112,10 @@ impl Binder<'_> {
                 Some(output) => self.declarations.text_type(&output.column.into()),
                 None => TextType::TextOrVarchar,
             },
-            ast::Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. })
+            ast::Expr::Function(call @ ast::Function { args: ast::FunctionArguments::List(list), .. })
                 if has_definitions(&list.args) =>
             {
-                TextType::TextOrVarchar
+                self.declarations.result_type(call)
             }
             // These have no form for a `varchar`.
             ast::Expr::Function(call) if ["nullif", "min", "max"].iter().any(|name| is_called(call, name)) => {

@@ -52,6 +52,8 @@ pub(super) struct Declarations {
     /// behind their table's name.
     pub lifted: BTreeMap<Column, TextType>,
     text_types: BTreeMap<Column, TextType>,
+    /// Of the calls of users' functions, by their positions.
+    result_types: BTreeMap<u32, TextType>,
 }
 
 impl Declarations {
@@ -97,6 +99,16 @@ impl Declarations {
         for (position, own) in table.columns.iter().enumerate() {
             self.set_text_type(row(position), TextType::of(own, own.max_chars));
         }
+    }
+
+    /// Notes the type that a call of a user's function gives.
+    pub fn set_result_type(&mut self, call: &ast::Function, ty: TextType) {
+        self.result_types.insert(Name::of_relation(&call.name).position, ty);
+    }
+
+    /// That of such a call, which has just been bound.
+    pub fn result_type(&self, call: &ast::Function) -> TextType {
+        self.result_types.get(&Name::of_relation(&call.name).position).copied().unwrap_or(TextType::TextOrVarchar)
     }
 
     /// Forgets them all, until they are restored.

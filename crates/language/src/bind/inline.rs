@@ -8,6 +8,7 @@ use sqlparser::ast::{self, FunctionArg, FunctionArgExpr};
 use super::Binder;
 use super::aggregate::no_such_function;
 use super::call::plain_arguments;
+use super::character::TextType;
 use super::order::Consumer;
 use super::parameters::Parameters;
 use super::scope::{Clause, Columns, Scope};
@@ -15,7 +16,7 @@ use super::typing::Operand;
 use crate::build::decorrelate::{Decorrelator, SubqueryKind};
 use crate::build::expr::{is_null, not};
 use crate::function::{CARRIERS, DEFINITION, WITHHELD};
-use crate::{Name, Returns, Signature, parse};
+use crate::{FunctionParameter, Name, Returns, Signature, parse};
 
 const BODY: Clause = Clause::Row("this body of a function");
 
@@ -94,16 +95,16 @@ impl<'q> Definition<'q> {
     }
 
     /// PostgreSQL takes the most arguments as they are, then the most to a preferred type, and a quoted literal rather as text.
-    fn fit(&self, arguments: &[(Option<&str>, Operand)], places: &[usize]) -> [usize; 4] {
+    fn fit(&self, arguments: &[(Option<&str>, Operand)], are_varchar: &[Option<bool>], places: &[usize]) -> [usize; 4] {
         let mut fit = [0; 4];
-        for ((_, operand), place) in arguments.iter().zip(places) {
-            let ty = self.signature.parameters[*place].ty;
-            let is_preferred = matches!(ty, Type::Float8 | Type::Text | Type::Timestamptz);
+        for (((_, operand), own_is_varchar), place) in arguments.iter().zip(are_varchar).zip(places) {
+            let FunctionParameter { ty, is_varchar, .. } = self.signature.parameters[*place];
+            let is_preferred = matches!(ty, Type::Float8 | Type::Text | Type::Timestamptz) && is_varchar != Some(true);
+            let is_of_its_kind = own_is_varchar.zip(is_varchar).is_none_or(|(own, declared)| own == declared);
             match operand.ty() {
-                Some(own) if is_of(own, ty) => fit[0] += 1,
+                Some(own) if is_of(own, ty) && is_of_its_kind => fit[0] += 1,
                 Some(_) => fit[1] += usize::from(is_preferred),
-                None if ty == Type::Text => fit[2] += 1,
-                None => fit[3] += usize::from(is_preferred),
+                None => (fit[2], fit[3]) = (fit[2] + usize::from(ty == Type::Text), fit[3] + usize::from(is_preferred)),
             }
         }
         fit
@@ -118,7 +119,7 @@ impl<'q> Definition<'q> {
     }
 
     fn mismatch(&self) -> Error {
-        let message = format!("return type mismatch in function declared to return {}", self.signature.returns);
+        let message = format!("return type mismatch in function declared to return {}", self.signature.result());
         Error::new(Code::new(b"42P13"), message)
     }
 }
@@ -182,6 +183,7 @@ impl Binder<'_> {
             [name.clone(), format!("{} {values:?}", arguments.len())].into_iter().chain(names).collect()
         });
         let value = self.value_of(&definition, values)?;
+        self.declarations.set_result_type(call, TextType::declared(definition.signature.result_is_varchar(0)));
         let is_a_key = self.scopes.current().has_group_by;
         let mut own = self.subqueries.stand_ins(&value);
         own.retain(|stand_in| !of_arguments.contains(stand_in));
@@ -205,6 +207,10 @@ impl Binder<'_> {
             binder.within(Scope::default(), Clause::Row("functions in FROM"), |binder| {
                 let (definition, values) = binder.best_definition(arguments)?;
                 let (plan, columns) = binder.rows_of(&definition, values)?;
+                for (at, column) in columns.iter().enumerate() {
+                    let ty = TextType::declared(definition.signature.result_is_varchar(at));
+                    column.columns().into_iter().for_each(|column| binder.declarations.set_text_type(column, ty));
+                }
                 let names = match definition.signature.returns {
                     Returns::Table(columns) => columns.into_iter().map(|(name, _)| name).collect(),
                     _ => vec![alias.map_or(definition.name, |alias| alias.name.value.clone())],
@@ -228,6 +234,7 @@ impl Binder<'_> {
     fn best_definition<'q>(&mut self, arguments: &'q [FunctionArg]) -> Result<(Definition<'q>, Vec<Expr>)> {
         let definitions: Vec<_> = arguments.iter().map_while(definition_in).map(Definition::of).try_collect()?;
         let (name, mut given) = (definitions[0].name.clone(), Vec::<(Option<&str>, Operand)>::new());
+        let mut are_varchar = vec![];
         for argument in &arguments[definitions.len()..] {
             let (name, value) = match argument {
                 FunctionArg::Unnamed(_) if given.iter().any(|(name, _)| name.is_some()) => {
@@ -240,10 +247,12 @@ impl Binder<'_> {
                 | FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. } => (Some(&*name.value), value),
                 _ => return Err(Error::unsupported(format_args!("this way of calling {name}"))),
             };
-            given.push((name, self.operand(value)?));
+            let operand = self.operand(value)?;
+            are_varchar.push(self.is_varchar_argument(&operand, value));
+            given.push((name, operand));
         }
         let fitting = definitions.into_iter().filter_map(|it| Some((it.places(&given)?, it)));
-        let mut best = fitting.max_set_by_key(|(places, definition)| definition.fit(&given, places));
+        let mut best = fitting.max_set_by_key(|(places, definition)| definition.fit(&given, &are_varchar, places));
         let types = || given.iter().map(|(_, operand)| operand.ty().map_or("unknown", Type::name)).join(", ");
         let (places, definition) = best.pop().ok_or_else(|| no_such_function(&name, &types()))?;
         if !best.is_empty() {
@@ -277,8 +286,8 @@ impl Binder<'_> {
         operand.ty().is_none_or(can_be).then(|| self.typing.cast(operand, (ty, None))).transpose()
     }
 
-    /// Binds something that sees no names but these parameters. `WHY NOT` relaxes nothing in it. A signature does not tell a `varchar` from a `text`, so
-    /// neither is known of what goes in or comes out.
+    /// Binds something that sees no names but these parameters. `WHY NOT` relaxes nothing in it. Whether what goes in or comes out
+    /// is a `varchar` or a `text` depends on the signature alone.
     fn apart<T>(
         &mut self,
         parameters: Option<Parameters>,
@@ -307,7 +316,8 @@ impl Binder<'_> {
         self.volatility.function =
             around.clone().or_else(|| definition.signature.is_volatile().then(|| definition.name.clone()));
         let names = definition.signature.parameters.iter().map(|parameter| parameter.name.clone()).collect();
-        let parameters = Parameters { function: definition.name.clone(), names, values: values.to_vec() };
+        let text_types = definition.signature.parameters.iter().map(|it| TextType::declared(it.is_varchar)).collect();
+        let parameters = Parameters { function: definition.name.clone(), names, values: values.to_vec(), text_types };
         let bound = self.apart(Some(parameters), clause, bind);
         self.volatility.function = around;
         bound

@@ -6,6 +6,7 @@
 use exact::{Code, Error, Expr, Result};
 use sqlparser::ast;
 
+use super::character::TextType;
 use super::scope::{Scopes, find};
 
 pub(super) struct Parameters {
@@ -13,6 +14,7 @@ pub(super) struct Parameters {
     pub function: String,
     pub names: Vec<Option<String>>,
     pub values: Vec<Expr>,
+    pub text_types: Vec<TextType>,
 }
 
 /// The `n` of a `$n`, which a [body](crate::function::with_named_placeholders) has as a quoted name.
@@ -28,7 +30,7 @@ impl Scopes {
 
     /// If the name means a parameter, the values of those before it, and then its own.
     pub(super) fn parameter(&self, path: &[ast::Ident]) -> Result<Option<(&[Expr], &Expr)>> {
-        let Some(Parameters { function, names, values }) = &self.parameters else { return Ok(None) };
+        let Some(Parameters { function, names, values, .. }) = &self.parameters else { return Ok(None) };
         let place_of = |name: &ast::Ident| names.iter().position(|own| own.as_ref() == Some(&name.value));
         let place = match path {
             [name] if let Some(number) = number_in(&name.value) => {
@@ -50,6 +52,12 @@ impl Scopes {
             _ => None,
         };
         Ok(place.map(|place| (&values[..place], &values[place])))
+    }
+
+    /// Absent unless the name means a parameter.
+    pub(super) fn text_type_of_parameter(&self, path: &[ast::Ident]) -> Option<TextType> {
+        let (before, _) = self.parameter(path).ok()??;
+        Some(self.parameters.as_ref()?.text_types[before.len()])
     }
 
     /// Whether a bare name stands for the row of a relation, and that is no function of one column.

@@ -94,7 +94,7 @@ pub(super) fn declared_array((member, max_chars): (Type, Option<u32>)) -> Result
     }
 }
 
-pub(super) fn is_varchar(name: &DataType) -> bool {
+pub(crate) fn is_varchar(name: &DataType) -> bool {
     matches!(name, DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_))
 }
 

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use exact::{Code, Error, Result, Type};
 use itertools::Itertools;
-use sqlparser::ast::{self, FunctionArg, FunctionArguments, TableFactor, Visit, Visitor};
+use sqlparser::ast::{self, ArrayElemTypeDef, FunctionArg, FunctionArguments, TableFactor, Visit, Visitor};
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
@@ -14,6 +14,7 @@ use super::{Reader, with_reader};
 use crate::bind::aggregate::is_aggregate;
 use crate::bind::inline::definition_in;
 use crate::bind::naming::unparenthesized;
+use crate::bind::types::is_varchar;
 use crate::function::{identity, with_named_placeholders};
 use crate::syntax::start;
 use crate::{
@@ -110,16 +111,22 @@ impl Reader<'_> {
         } else if let Some(kind) = self.one_of(&["trigger", "void", "record"]) {
             return Err(Error::unsupported(format_args!("a function that returns {kind}")));
         }
+        let mut results_are_varchar = vec![];
+        let mut result = |reader: &mut Self| {
+            let (ty, is_varchar) = reader.function_type()?;
+            results_are_varchar.push(is_varchar);
+            Result::<Type>::Ok(ty)
+        };
         let returns = if self.word("table") {
-            Returns::Table(self.enclosed(|reader| Ok((reader.name()?.text, reader.function_type()?)))?)
+            Returns::Table(self.enclosed(|reader| Ok((reader.name()?.text, result(reader)?)))?)
         } else if self.word("setof") {
             let of_rows = |_| Error::unsupported("SETOF a row type").with_hint("Write RETURNS TABLE (column type, …).");
-            Returns::SetOf(self.function_type().map_err(of_rows)?)
+            Returns::SetOf(result(self).map_err(of_rows)?)
         } else {
-            Returns::Value(self.function_type()?)
+            Returns::Value(result(self)?)
         };
         let (volatility, body) = ("VOLATILE".to_owned(), String::new());
-        Ok(Signature { parameters, returns, is_strict: false, volatility, body, is_quoted: false })
+        Ok(Signature { parameters, returns, is_strict: false, volatility, body, is_quoted: false, results_are_varchar })
     }
 
     fn function_parameters(&mut self) -> Result<Vec<FunctionParameter>> {
@@ -139,21 +146,26 @@ impl Reader<'_> {
             && (matches!(self.peek(), Token::Comma | Token::RParen | Token::Eq) || self.at_word("default"));
         self.seek(first);
         let name = if is_type_alone { None } else { Some(self.name()?.text) };
-        let ty = self.function_type()?;
+        let (ty, is_varchar) = self.function_type()?;
         let mut default = None;
         if self.word("default") || self.take(Token::Eq) {
             let position = self.position();
             self.parser.parse_expr().map_err(|_| self.unexpected("a value"))?;
             default = Some(self.text_since(position).to_owned());
         }
-        Ok(FunctionParameter { name, ty, default })
+        Ok(FunctionParameter { name, ty, default, is_varchar })
     }
 
-    /// As in PostgreSQL, it has no limit, whatever is written.
-    fn function_type(&mut self) -> Result<Type> {
+    /// As in PostgreSQL, it has no limit, whatever is written. Also gives [`FunctionParameter::is_varchar`].
+    fn function_type(&mut self) -> Result<(Type, Option<bool>)> {
         let position = self.position();
         let written = self.read(Parser::parse_data_type)?;
-        Ok(crate::declared_type(&written).map_err(|error| error.at(position))?.0.undeclared())
+        let ty = crate::declared_type(&written).map_err(|error| error.at(position))?.0.undeclared();
+        let mut member = &written;
+        while let ast::DataType::Array(ArrayElemTypeDef::SquareBracket(inner, _)) = member {
+            member = inner;
+        }
+        Ok((ty, ["text", "text[]"].contains(&ty.name()).then(|| is_varchar(member))))
     }
 
     /// `name(type, …)` as its entry is called, or just the name.
@@ -180,8 +192,12 @@ impl Reader<'_> {
 pub(crate) fn heading(text: &str) -> Result<(String, Signature)> {
     with_reader(text, |reader| {
         let (name, mut signature) = (reader.name()?.text, reader.signature()?);
-        while !reader.at_end() {
+        while !reader.at_end() && !reader.at_word("exact") {
             reader.function_option(&mut signature)?;
+        }
+        if !reader.word("exact") {
+            signature.parameters.iter_mut().for_each(|parameter| parameter.is_varchar = None);
+            signature.results_are_varchar.clear();
         }
         Ok((name, signature))
     })

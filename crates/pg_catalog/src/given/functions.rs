@@ -14,7 +14,10 @@ const RECORD_ID: i64 = 2249;
 /// `given.functions`
 pub fn functions(given: &Given) -> Result<Vec<Row>> {
     let listing = given.listing();
-    let id_of = |ty: Type| Value::Int(PgType::of(ty).oid().into());
+    let id_of = |ty: Type, is_varchar: Option<bool>| {
+        let varchar = || PgType::named(if ty == Type::Text { "varchar" } else { "_varchar" });
+        Value::Int(if is_varchar == Some(true) { varchar() } else { PgType::of(ty) }.oid().into())
+    };
     let mut rows = vec![];
     for function in &listing.functions {
         let entry = function.entry().expect("it is stored");
@@ -32,7 +35,7 @@ pub fn functions(given: &Given) -> Result<Vec<Row>> {
             text(signature.volatility[..1].to_lowercase()),
             Value::Bool(!matches!(signature.returns, Returns::Value(_))),
             match signature.returns {
-                Returns::Value(ty) | Returns::SetOf(ty) => id_of(ty),
+                Returns::Value(ty) | Returns::SetOf(ty) => id_of(ty, signature.result_is_varchar(0)),
                 Returns::Table(_) => Value::Int(RECORD_ID),
             },
             Value::Int(parameters.len() as i64),
@@ -40,7 +43,7 @@ pub fn functions(given: &Given) -> Result<Vec<Row>> {
             if parameters.iter().any(|it| it.name.is_some()) { array_of(&names, Type::Text)? } else { Value::Null },
             text(signature.listed(true)),
             text(signature.listed(false)),
-            text(signature.returns.to_string()),
+            text(signature.result()),
             Value::Bool(signature.is_quoted),
             text(&signature.body),
             text(definition(whole, signature)),
@@ -53,7 +56,7 @@ pub fn functions(given: &Given) -> Result<Vec<Row>> {
 
 /// A statement that would make it again.
 fn definition(name: &str, signature: &Signature) -> String {
-    let Signature { returns, volatility, body, .. } = signature;
+    let (Signature { volatility, body, .. }, returns) = (signature, signature.result());
     let (name, strict) = (quote_with_schema(name), if signature.is_strict { " STRICT" } else { "" });
     let mut tag = "$function".to_owned();
     while body.contains(&tag) {

@@ -104,7 +104,8 @@ impl Check<'_> {
             Command::RefreshScenario(name) | Command::ScheduleCapture { name, .. } => self.own(&name.text).await,
             Command::CreateView(create) if create.or_replace => self.own(&create.name.text).await,
             Command::CreateFunction(create) if create.or_replace => {
-                self.own(&create.signature.identity(&create.name.text)).await
+                self.own(&self.call.transaction.identity_meant(&create.signature.identity(&create.name.text)).await?)
+                    .await
             }
             Command::CreateScenario(create) if create.or_replace => self.own(&create.name.text).await,
             Command::CreateCapture(create) if create.or_replace && !create.explain => self.own(&create.name.text).await,
