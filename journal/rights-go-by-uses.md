@@ -48,6 +48,8 @@ So a path that forgot to note a table would refuse, and not leak. No mark in a t
 `random_rights.rs` draws ten tables, views and functions over each other, and random grants. One test holds eleven forms of statement, a description and a `REFRESH` to a model of the manual's rules, in both directions.
 That is stronger than "adding a view never gets a statement allowed", which was the first plan, and which a product that refuses everything would pass. The other holds grants, revocations, owners and overloads to PostgreSQL. Both fail on 0.6 at their first seed.
 
+That every relation in the binder's report has a use is asserted at each `REFRESH` of a debug build, which the first test draws. The report has no functions: one is bound only from a definition in the text, and the writer notes it as it writes that.
+
 ## What it costs
 
 A statement without views, functions or named scenarios does nothing more. One to which something is lent, or which writes blindly with a query, is parsed once more; the second walk over the views is gone.

@@ -7,14 +7,14 @@ use exact::{Code, Dates, Error, Result};
 use language::{AlterCapture, CreateCapture, Definition, Mention, Name, Parameter, identifiers, without_seals};
 use provenance::Size;
 use statement::{Call, Extent, Judge, Scope, User};
-use tables::{Entry, Found, Kind, Origin, Reader, WrittenOut};
+use tables::{Entry, Found, Kind, Origin, Reader, Use, WrittenOut};
 
 use super::artefacts::subject;
 use super::own_tables::{OwnTables, dropped};
 use super::{Made, Previous, bind, leave_out, make, now, prepare, try_query};
 use crate::commit::{Intent, answering_for, as_its_owners};
 use crate::meaning::has_its_views;
-use crate::stored::Capture;
+use crate::stored::{Capture, binder_of};
 
 /// Why a capture is refreshed.
 #[derive(Clone, Copy, PartialEq)]
@@ -77,7 +77,19 @@ async fn by_names(call: &Call, capture: &Entry, origin: &Origin) -> Result<(Crea
     let mut tables = Scope::default();
     tables.add(&call.transaction, create.relations()).await?;
     check_classes_still_matter(origin, &create)?;
+    debug_assert!(has_a_use_for_each_relation(origin, &create, &tables, &uses), "a relation is read without a use");
     Ok((create, tables))
+}
+
+/// Whether each relation that the binder takes anything from is one that the definition names, or has been noted as a use.
+fn has_a_use_for_each_relation(origin: &Origin, create: &CreateCapture, tables: &Scope, uses: &[Use]) -> bool {
+    let (Ok(report), Ok(written)) =
+        (binder_of(origin, tables).report(create), CreateCapture::parse(&origin.definition))
+    else {
+        return true;
+    };
+    let named = written.relations();
+    report.relations().all(|name| named.contains(name) || uses.iter().any(|used| used.entry.table.name == name))
 }
 
 /// A view follows a table that is put aside, and a class goes to what takes its name. Its scenarios would change nothing.

@@ -29,6 +29,11 @@ pub struct Taken {
 }
 
 impl Report {
+    /// Those from which anything is taken.
+    pub fn relations(&self) -> impl Iterator<Item = &str> {
+        self.relations.keys().map(String::as_str)
+    }
+
     pub fn taken_from(&self, relation: &str) -> &Taken {
         static NOTHING: Taken = Taken { columns: BTreeSet::new(), is_whole: false };
         self.relations.get(relation).unwrap_or(&NOTHING)

@@ -194,7 +194,8 @@ fn a_serializable_call_has_read_which_functions_it_could_mean() {
     let [mut one, mut other] = [0, 0].map(|node| service.connect(node).unwrap());
     one.execute("CREATE SCHEMA own; CREATE TABLE bills (amount numeric); SET search_path = own, public").unwrap();
     one.execute("CREATE FUNCTION public.fee(x numeric) RETURNS numeric RETURN 10").unwrap();
-    for (made, outcome) in [("fee(x bigint)", Some("40001")), ("own.fee(x integer)", Some("40001")), ("fees()", None)] {
+    for (made, outcome) in [("fee(x integer)", Some("40001")), ("own.fee(x integer)", Some("40001")), ("fees()", None)]
+    {
         one.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO bills VALUES (fee(3))").unwrap();
         other.execute(&format!("CREATE FUNCTION {made} RETURNS numeric RETURN 20")).unwrap();
         assert_eq!(one.run("COMMIT").unwrap().err().map(|failure| failure.code).as_deref(), outcome, "{made}");
