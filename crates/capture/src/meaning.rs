@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use algebra::{Fresh, Plan};
 use exact::{Expr, Result};
-use language::{CreateCapture, Definition, Field, Relations};
+use language::{Action, CreateCapture, Definition, Field, Parameter, Relations};
 use tables::{Origin, Transaction};
 
 use crate::build::OwnTables;
@@ -104,12 +104,20 @@ pub(crate) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
     comparing.await.or_else(|error: exact::Error| if is_of_the_text(&error) { Ok(false) } else { Err(error) })
 }
 
-/// With the scopes of its classes, which may call functions too.
-fn query_of(text: &str, tables: &dyn Relations, origin: &Origin) -> Result<(Plan, Vec<Field>, Vec<Expr>)> {
+/// With what it allows, since a scope or a list of values may call functions too.
+fn query_of(text: &str, tables: &dyn Relations, origin: &Origin) -> Result<(Plan, Vec<Field>, Allowed)> {
     let Definition { query, declaration, .. } = binder_of(origin, tables).capture(&CreateCapture::parse(text)?)?;
-    let scopes = declaration.classes.into_iter().filter_map(|class| class.scope);
-    Ok((plain_form(query.plan), query.fields, scopes.collect()))
+    let mut classes = vec![];
+    for class in declaration.classes.into_iter().map(|class| (class.action, class.scope)) {
+        // In format 4, a line may have been added twice.
+        if !classes.contains(&class) {
+            classes.push(class);
+        }
+    }
+    Ok((plain_form(query.plan), query.fields, (classes, declaration.parameters)))
 }
+
+type Allowed = (Vec<(Action, Option<Expr>)>, Vec<Parameter>);
 
 /// Whether it would come again, as that of an unreachable node or a cancelled statement need not.
 fn is_of_the_text(error: &exact::Error) -> bool {

@@ -24,7 +24,7 @@ const TEXT_BYTES_MAX: usize = 256 << 10;
 /// `CREATE SCENARIO`. `text` has its statements as they are to be kept.
 pub async fn create(call: &Call, create: &CreateScenario, text: String, describe: &Describe<'_>) -> Result<()> {
     let name = &create.name.text;
-    tables::check_no_identity(Kind::Scenario, name)?;
+    call.transaction.check_no_identity(Kind::Scenario, name).await?;
     call.transaction.check_no_schema(name).await?;
     let entries = call.transaction.entries().await?;
     let declarations: Vec<_> =

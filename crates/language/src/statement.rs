@@ -579,6 +579,11 @@ impl CreateCapture {
         Ok(CreateCapture { allow: CreateCapture::parse(&self.definition_with(&all))?.allow, ..self.clone() })
     }
 
+    /// Whether it has this line of `ALLOW`, in these words.
+    pub fn has_line(&self, line: &str) -> bool {
+        self.allow.lines.iter().any(|own| own == line)
+    }
+
     /// The tables that a class names, and the query does not read.
     pub fn unread_tables(&self) -> BTreeSet<String> {
         &self.relations() - &self.select.relations()

@@ -60,6 +60,9 @@ pub(crate) fn converted(body: &[u8], entry: &Entry, of_its_lakes: Option<&'stati
         let is_of_format_2 = format::version_of(encoded.bytes()) == v2::FORMAT;
         let by_marks = if is_of_format_2 { v2::review(&mut capture, origin) } else { of_its_lakes };
         let doubt = bind_again(&mut capture, origin).or(by_marks).or_else(|| v4::doubt(&capture, origin));
+        for class in &mut capture.declaration.classes {
+            class.text = language::without_definitions(std::mem::take(&mut class.text));
+        }
         Ok(with_doubt(with_lines_as_written(origin.clone()), capture, name, doubt))
     };
     match contained(review) {

@@ -224,7 +224,13 @@ impl Conversation {
     }
 
     /// The types of a statement's parameters and columns. `declared` has those that the client gave.
-    pub async fn describe(&self, statement: &Statement, declared: &[Option<Type>]) -> Result<Described> {
+    pub async fn describe(&mut self, statement: &Statement, declared: &[Option<Type>]) -> Result<Described> {
+        // Its views and functions take the rights of now. A setting has none, and may be sent while the catalog is out of reach.
+        if !matches!(statement.command, Command::Set { .. }) {
+            self.renew_rights().await?;
+            // A role that has been lost is an error when a statement runs, and `RESET ROLE` has to be described too.
+            self.session.assume_role().await.unwrap_or_else(|_| self.session.forget_role());
+        }
         self.govern(async {
             if pg_catalog::mention(statement) == Mention::None {
                 let description = self.session.describe(statement, declared).await.map_err(pg_catalog::blame)?;

@@ -206,6 +206,7 @@ pub(crate) fn run_inside<'a>(
             key_rule: Default::default(),
             captured_by: call.has_captured_types.then_some(call),
             is_for_client: true,
+            described_in: Some(call),
         };
         let has_untyped = || call.arguments.iter().any(|argument| matches!(argument, Argument::Untyped(_)));
         let as_described = match statement.command {
@@ -449,12 +450,9 @@ async fn carry_out(
         Command::AlterCapture(alter) if alter.accepts => {
             build::accept(call, scope, &alter.name).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
-        Command::AlterCapture(alter) => {
+        Command::AlterCapture(_) => {
             let Command::AlterCapture(written) = &resolved.qualified.command else { unreachable!("the command stays") };
-            build::alter(call, scope, alter, &written.lines)
-                .boxed()
-                .await
-                .map(|()| Outcome::Done("ALTER CAPTURE".into()))
+            build::alter(call, scope, written).boxed().await.map(|()| Outcome::Done("ALTER CAPTURE".into()))
         }
         Command::CreateScenario(create) => {
             let text = resolved.kept_text.clone().expect("it is a scenario's statement");

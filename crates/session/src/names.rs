@@ -37,6 +37,8 @@ pub(crate) struct Resolver<'a> {
     pub captured_by: Option<&'a statement::Call>,
     /// False if the client gets nothing of the statement but its columns, and none of its errors. Then no right is needed.
     pub is_for_client: bool,
+    /// Tells whether a right that a block's snapshot has still holds. It may be absent outside a block.
+    pub described_in: Option<&'a statement::Call>,
 }
 
 impl<'a> Resolver<'a> {

@@ -122,6 +122,11 @@ impl Session {
         Ok(())
     }
 
+    /// Leaves it only the rights of whoever has signed in, until the next [`Session::assume_role`].
+    pub fn forget_role(&mut self) {
+        self.current_user = self.user.clone();
+    }
+
     async fn role_to_assume(&self, name: &str) -> Result<User> {
         let role = self.authority.find(name).await?.ok_or_else(|| statement::unknown_role(name))?;
         if !self.user.can_act_as(&role.reference()) {
@@ -350,6 +355,7 @@ impl Session {
         look: for<'a> fn(Resolver<'a>, &'a Statement) -> futures::future::BoxFuture<'a, Result<T>>,
     ) -> Result<T> {
         let settings = self.statement_settings();
+        let in_block = (self.block_status() != BlockStatus::Idle).then(|| self.silent_call());
         let resolver = Resolver {
             cluster: &self.dataflow().cluster,
             lakes: &self.dataflow.node.lakes,
@@ -361,6 +367,7 @@ impl Session {
             key_rule: Default::default(),
             captured_by: None,
             is_for_client: true,
+            described_in: in_block.as_ref(),
             search_path: &self.search_path(),
             user_schema: self.state.settings().user_schema(&self.current_user.name),
             scenario: settings.scenario(),
@@ -634,6 +641,7 @@ impl Session {
             key_rule: Default::default(),
             captured_by: None,
             is_for_client: false,
+            described_in: None,
             search_path: &["public".to_owned()],
             user_schema: None,
             scenario: None,

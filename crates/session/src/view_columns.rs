@@ -46,6 +46,7 @@ pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
                 scenario: None,
                 key_rule: KeyRule::Today,
                 captured_by: None,
+                described_in: None,
                 is_for_client: false,
             };
             today.transaction.open_fresh().await?;

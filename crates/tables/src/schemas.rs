@@ -31,15 +31,6 @@ fn is_reserved(schema: &str) -> bool {
     schema.starts_with("pg_") || matches!(schema, "whatif" | "information_schema")
 }
 
-/// Fails if anything but a function is to have a name that only a function's entry may have.
-pub fn check_no_identity(kind: Kind, name: &str) -> Result<()> {
-    if kind == Kind::Function || !language::is_identity(name) {
-        return Ok(());
-    }
-    Err(Error::new(Code::new(b"42939"), format!("the name \"{name}\" is reserved"))
-        .with_hint("It is that of a function with the types of its parameters."))
-}
-
 /// That of the schema in which a relation is.
 pub fn schema_entry_of(relation: &str) -> &str {
     relation.find('.').map_or(PUBLIC_ENTRY, |dot| &relation[..=dot])
@@ -98,7 +89,7 @@ impl Transaction {
 
     /// Fails unless a relation of this kind can be in the schema that the name has.
     pub async fn check_schema_of(&self, kind: Kind, name: &str) -> Result<()> {
-        check_no_identity(kind, name)?;
+        self.check_no_identity(kind, name).await?;
         let Some((schema, _)) = name.rsplit_once('.') else { return Ok(()) };
         if schema == TEMPORARY_SCHEMA && kind != Kind::Capture {
             Ok(())
@@ -109,6 +100,17 @@ impl Transaction {
         } else {
             Ok(())
         }
+    }
+
+    /// Fails if anything but a function is to take a free name that a function's entry would have. `sales (date)` is not taken for one.
+    pub async fn check_no_identity(&self, kind: Kind, name: &str) -> Result<()> {
+        let is_reserved =
+            kind != Kind::Function && language::is_identity(name) && !language::function_name(name).ends_with(' ');
+        if !is_reserved || self.find(name).await?.is_some() {
+            return Ok(());
+        }
+        Err(Error::new(Code::new(b"42939"), format!("the name \"{name}\" is reserved"))
+            .with_hint("It is that of a function with the types of its parameters."))
     }
 
     /// Fails if a schema has this name, or if nobody may give it to one. A named scenario shows as a schema too.

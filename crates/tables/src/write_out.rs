@@ -237,7 +237,10 @@ impl<'w> Writer<'w> {
         let found = if mention.is_read() { self.transaction.find(&mention.name).await? } else { None };
         match found.map(|found| found.entry) {
             Some(view) if view.kind() == Kind::View => self.item_of_from(mention, &view).await.map(Some),
-            Some(other) if holder.is_some() => self.note(&other, self.is_asked_at(mention)).await.map(|_| None),
+            Some(other) if let Some(holder) = holder => {
+                self.check_maker(&mention.name, &other, holder).await?;
+                self.note(&other, self.is_asked_at(mention)).await.map(|_| None)
+            }
             _ => Ok(None),
         }
     }
@@ -293,10 +296,7 @@ impl<'w> Writer<'w> {
         }
         let found = found.ok_or_else(|| Mismatch::Gone.of_relation(&binding.name, holder))?;
         if found.entry.id != binding.id {
-            // Only a table's columns have ids.
-            if binding.columns.iter().any(|column| column.id != Id::UNKNOWN) {
-                self.check_maker(&binding.name, &found.entry, holder).await?;
-            }
+            self.check_maker(&binding.name, &found.entry, holder).await?;
             self.check_namesake(mention, binding, &found.entry, holder).await?;
         }
         self.as_bound(mention, binding, &found.entry, holder).await

@@ -4,7 +4,9 @@
 
 use dataflow::statistics;
 use exact::{Code, Dates, Error, Result};
-use language::{AlterCapture, CreateCapture, Definition, Mention, Name, Parameter, identifiers, without_seals};
+use language::{
+    AlterCapture, Command, CreateCapture, Definition, Mention, Name, Parameter, Statement, identifiers, without_seals,
+};
 use provenance::Size;
 use statement::{Call, Extent, Judge, Scope, User};
 use tables::{Entry, Found, Kind, Origin, Reader, Use, WrittenOut};
@@ -147,9 +149,11 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
     Ok(())
 }
 
-/// `ALTER CAPTURE … ALLOW`. `written` has the lines as the user gave them; in `alter`, their calls have definitions.
-pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture, written: &[String]) -> Result<()> {
+/// `ALTER CAPTURE … ALLOW`, with its lines as the user gave them.
+pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<()> {
     let (old, origin) = own_capture(call, scope, &alter.name)?;
+    let written = &alter.lines[..];
+    let alter = &AlterCapture { lines: new_lines_written_out(call, origin, written).await?, ..alter.clone() };
     let reads = |table: &Entry| origin.tables.iter().any(|own| own.id == table.id || own.name == table.table.name);
     check_names_are_as_captured(call, origin, alter).await?;
     let mut needed = vec![];
@@ -183,6 +187,21 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture, written: &[
     let made = Made { intent: Intent::Revise { old: old.entry.clone() }, at: origin.captured_at.clone(), definition };
     let bound = prepare(with_arguments(call, origin), tables, create, made).await.map_err(in_definition)?;
     make(call, vec![bound]).await.map_err(in_definition)
+}
+
+/// Those of the lines that the capture lacks, with their functions' definitions as the capture's own settings need them.
+async fn new_lines_written_out(call: &Call, origin: &Origin, lines: &[String]) -> Result<Vec<String>> {
+    let (definition, judge, mut new) = (CreateCapture::parse(&origin.definition)?, call.judge(), vec![]);
+    let reader = Reader { dates: origin.dates, rights: Some(&judge) };
+    for line in lines.iter().filter(|line| !definition.has_line(line)) {
+        // The uses have been judged with the statement.
+        let written = call.transaction.write_out(&format!("ALTER CAPTURE c ALLOW ({line})"), reader).await;
+        let Command::AlterCapture(alter) = Statement::parse(&written.map_err(in_definition)?.text.text)?.command else {
+            unreachable!("the command stays")
+        };
+        new.extend(alter.lines);
+    }
+    Ok(new)
 }
 
 /// The new lines are read with the old ones, in which a table has the name that it was captured by.

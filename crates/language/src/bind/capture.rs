@@ -92,7 +92,7 @@ impl Binder<'_> {
                 self.within(row, Clause::Plain("a class's scope"), |binder| binder.predicate(scope, "WHERE"))?;
             self.typing.estimated(scope)
         });
-        let (text, table) = (line.text.clone(), line.table.text.clone());
+        let (text, table) = (crate::without_definitions(line.text.clone()), line.table.text.clone());
         Ok(Class { text, table, action, by, scope: scope.transpose()?, is_combination: false })
     }
 }

@@ -43,7 +43,11 @@ pub(crate) async fn check_definitions(resolver: Resolver<'_>, command: &Command,
         return Ok(());
     }
     let (judge, is_varied) = (resolver.judge(), |entry: &Entry| is_varied(command, names, entry));
-    Box::pin(judge.judge(&names.uses, Extent::Definitions, &is_varied)).await.map(drop)
+    let allowed = Box::pin(judge.judge(&names.uses, Extent::Definitions, &is_varied)).await?;
+    let Some(call) = resolver.described_in.filter(|call| !call.is_autocommit) else { return Ok(()) };
+    let call = Box::new(call.asking_for(resolver.user.clone()));
+    Box::pin(call.rest_on(&allowed)).await?;
+    call.check_rights_are_current().await
 }
 
 /// Whether the statement can suppose the entry changed. It could move any row of that into a view's sight.

@@ -15,6 +15,11 @@ fn check_whole(service: &Service) -> Result<()> {
     let unsound = "SELECT name, reason FROM whatif.captures WHERE name NOT LIKE 'suspects.%' \
                    AND (reason LIKE 'in doubt%' OR stale AND name LIKE ANY (ARRAY['billing.%', 'shapes.%']))";
     assert_eq!(client.execute(unsound)?.golden_rows(), Vec::<Vec<String>>::new());
+    // `ALTER CAPTURE` has added a line with a call, which has to be kept and shown as it was written.
+    for shown in ["SELECT definition FROM whatif.captures", "DESCRIBE CAPTURE billing.billed"] {
+        let shown = format!("{:?}", client.execute(shown)?.rows);
+        assert!(shown.contains("net(units) > 10") && !shown.contains("as defined"), "{shown}");
+    }
     for script in ["billing.slt", "shapes.slt"] {
         bench::golden::run(service, &formats().join(script))?;
     }

@@ -120,6 +120,16 @@ fn an_analyst_takes_no_name_that_a_function_or_its_body_has() {
     bob.execute("CREATE CAPTURE shown AS SELECT 'south' AS region").unwrap();
     assert_eq!([refusal(&mut bob, "TABLE names"), refusal(&mut admin, "TABLE names")], ["42P01"; 2]);
     assert_eq!(refusal(&mut admin, "WHAT IF (SCENARIO moved) TABLE customers"), "42P01");
+    admin.execute("CREATE VIEW gone AS SELECT 1 AS n; CREATE TABLE \"sales (date)\" (n integer)").unwrap();
+    for name in ["gone", "future"] {
+        admin
+            .execute(&format!("CREATE SCENARIO of_{name} AS (UPDATE customers SET id = (SELECT n FROM {name}))"))
+            .unwrap();
+        admin.execute("DROP VIEW IF EXISTS gone").unwrap();
+        bob.execute(&format!("CREATE CAPTURE {name} AS SELECT 666 AS n")).unwrap();
+        assert_eq!(refusal(&mut admin, &format!("WHAT IF (SCENARIO of_{name}) TABLE customers")), "42P01");
+        bob.execute(&format!("DROP CAPTURE {name}")).unwrap();
+    }
     admin.execute("CREATE OR REPLACE CAPTURE shown AS SELECT 'west' AS region").unwrap();
     assert_eq!(value(&mut admin, "TABLE names"), "Zebulon III");
 }
@@ -200,4 +210,48 @@ fn a_serializable_call_has_read_which_functions_it_could_mean() {
         other.execute(&format!("CREATE FUNCTION {made} RETURNS numeric RETURN 20")).unwrap();
         assert_eq!(one.run("COMMIT").unwrap().err().map(|failure| failure.code).as_deref(), outcome, "{made}");
     }
+}
+
+#[test]
+fn a_description_goes_by_the_rights_of_now() {
+    let Company { mut admin, mut bob, service: _service, .. } = company(1);
+    admin
+        .execute("CREATE FUNCTION salt() RETURNS text RETURN 'pepper'; REVOKE ALL ON FUNCTION salt FROM PUBLIC")
+        .unwrap();
+    admin.execute("GRANT EXECUTE ON FUNCTION salt TO analysts").unwrap();
+    for (change, is_allowed) in [("GRANT analysts TO bob", true), ("REVOKE analysts FROM bob", false)] {
+        admin.execute(change).unwrap();
+        assert_eq!(bob.describe("SELECT salt()").is_ok(), is_allowed, "{change}");
+    }
+    admin.execute("GRANT EXECUTE ON FUNCTION salt TO bob").unwrap();
+    bob.execute("BEGIN; SELECT salt()").unwrap();
+    admin.execute("REVOKE EXECUTE ON FUNCTION salt FROM bob").unwrap();
+    assert!(format!("{:?}", bob.describe("SELECT salt()").err()).contains("permission denied"));
+}
+
+#[test]
+fn an_added_line_means_what_a_refresh_would_make_of_it() {
+    let Company { mut admin, service: _service, .. } = company(1);
+    let allow = "ALTER CAPTURE c ALLOW (UPDATE t SET fee IN (0, top()) WHERE recent(at))";
+    for sql in [
+        "CREATE TABLE t AS SELECT 10 AS fee, now() AS at; CREATE CAPTURE c AS SELECT sum(fee) FROM t",
+        "SET TIME ZONE 'America/New_York'; CREATE FUNCTION top() RETURNS integer IMMUTABLE RETURN 100",
+        "CREATE FUNCTION recent(x timestamptz) RETURNS boolean RETURN x >= '2026-01-01 00:00'",
+        allow,
+        "CREATE FUNCTION recent(x integer) RETURNS boolean RETURN x = 987654",
+        allow,
+    ] {
+        admin.execute(sql).unwrap();
+    }
+    let is_stale = "SELECT stale::text FROM whatif.captures WHERE name = 'c'";
+    assert_eq!(value(&mut admin, is_stale), "false");
+    assert_eq!(
+        value(
+            &mut admin,
+            &format!("CREATE OR REPLACE FUNCTION top() RETURNS integer IMMUTABLE RETURN 15; COMMIT; {is_stale}")
+        ),
+        "true"
+    );
+    let described = format!("{:?}", admin.execute("REFRESH CAPTURE c; DESCRIBE CAPTURE c").unwrap().rows);
+    assert!(described.contains("WHERE recent(at)") && !described.contains("987654"), "{described}");
 }
