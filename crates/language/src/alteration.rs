@@ -145,7 +145,9 @@ impl TableColumn {
     pub fn default_under(&self, dates: Dates) -> Result<Value> {
         let text = match (&self.zoned_default, &self.uncast_default) {
             (Some((text, written)), _) => crate::with_literals_as_stored(text, *written, dates)?,
-            (None, Some((moment, ty))) if [*ty, self.ty].contains(&Type::Timestamptz) => moment.to_sql(*ty),
+            (None, Some((moment, ty))) if [*ty, self.ty].map(Type::innermost).contains(&Type::Timestamptz) => {
+                moment.to_sql(*ty)
+            }
             _ => return Ok(self.default.clone()),
         };
         let value = crate::parse::expression(&text).and_then(|written| bind::column_default(&written, self, dates));
@@ -166,7 +168,8 @@ impl TableColumn {
         let column = Written::column(&Name { text: old.name.clone(), position: 1 });
         self.default = column.assigned_to(self, &table, dates)?.evaluate_row(&|_| value.clone())?;
         self.unrounded_default.clone_from(&old.unrounded_default);
-        self.uncast_default = ((ty.is_moment() && ty != self.ty) || self.has_cut(value)).then(|| (value.clone(), ty));
+        self.uncast_default =
+            ((ty.innermost().is_moment() && ty != self.ty) || self.has_cut(value)).then(|| (value.clone(), ty));
         self.zoned_default.clone_from(&old.zoned_default);
         self.default = self.default_under(dates)?;
         Ok(())

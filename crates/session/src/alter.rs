@@ -50,6 +50,8 @@ pub(crate) async fn alter(call: &Call, loader: &Loader, resolver: Resolver<'_>, 
         None if alter.if_exists => call.notice(format!("table \"{}\" does not exist, skipping", alter.name.text)),
         None => return Err(unknown(Kind::Table, &alter.name)),
         Some(found) => {
+            // Its rows decide whether a constraint or a type fits.
+            call.transaction.note_checked(&alter.name.text);
             let mut entry = Entry::clone(&found.entry);
             // PostgreSQL renames a column only in a statement of its own, so what follows is as one more statement.
             for together in alter.alterations.split_inclusive(|it| matches!(it, Alteration::RenameColumn { .. })) {

@@ -202,6 +202,7 @@ pub(super) fn has_several_databases(scope: &Scope, names: &BTreeSet<String>, wha
     let has_database = |name: &String| scope.is_capture(name) || Answer::is_call(name);
     let is_read_by = |step: &Step| step.is_joined && step.relations().iter().any(has_database);
     scope.is_in_from
+        || !scope.answers.is_empty()
         || names.iter().any(|name| Answer::is_call(name) || (names.len() > 1 && scope.is_capture(name)))
         || what_if.steps().iter().any(|step| is_read_by(step))
 }

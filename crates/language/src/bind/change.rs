@@ -230,15 +230,17 @@ impl Binder<'_> {
         };
         let positions = inserted_positions(insert, table, values.iter().map(Vec::len))?;
         let mut rows = Vec::with_capacity(values.len());
-        let defaults =
-            table.columns.iter().map(|column| column.default_under(self.dates())).collect::<Result<Vec<_>>>()?;
+        // One that fails in this time zone is an error only for a row that takes it.
+        let defaults = Vec::from_iter(table.columns.iter().map(|column| column.default_under(self.dates())));
         for written in values.iter() {
-            let mut row = defaults.clone();
+            let mut row = vec![None; defaults.len()];
             for (position, given) in positions.iter().zip(self.given(written.iter().map(Option::as_ref))?) {
                 if let Some((operand, written)) = given {
-                    row[*position] = self.assigned_constant(operand, written, &table.columns[*position])?;
+                    row[*position] = Some(self.assigned_constant(operand, written, &table.columns[*position])?);
                 }
             }
+            let row = row.into_iter().zip(&defaults).map(|(given, default)| given.map_or_else(|| default.clone(), Ok));
+            let row = row.collect::<Result<Vec<_>>>()?;
             rows.push(row);
         }
         // PostgreSQL computes all constants before it stores the first row.

@@ -59,6 +59,13 @@ impl CastWriter<'_, '_> {
         binder.within(row, CHECK, |binder| binder.operand(part)).ok()
     }
 
+    /// Whether it is a column of that type.
+    fn is_varchar(&self, operand: &Option<Operand>) -> bool {
+        let Some(Operand::Typed(exact::Expr::Column(column))) = operand else { return false };
+        let own = &self.table.columns[column.id as usize];
+        column.ty == Type::Text && TextType::of(own, own.max_chars) == TextType::Varchar
+    }
+
     /// Tells whether it has added a cast.
     fn cast_operands(&self, parent: &mut ast::Expr) -> bool {
         let is_row = matches!(parent, ast::Expr::Tuple(_));
@@ -72,39 +79,46 @@ impl CastWriter<'_, '_> {
         let mut operands = vec![];
         each_operand(parent, |operand| operands.push(self.bound(operand)));
         let types = Vec::from_iter(operands.iter().flatten().filter_map(Operand::ty));
+        let result = whole.as_ref().map(exact::Expr::ty);
         // An operator or a function converts numbers to the type of its result, and a comparison to that of its widest side.
-        let number = match whole.as_ref().map(exact::Expr::ty) {
-            Some(Type::Bool) => types.into_iter().filter(|ty| width(*ty) > 0).max_by_key(|ty| width(*ty)),
-            result => result,
-        };
-        let is_varchar = |column: &exact::Column| {
-            let own = &self.table.columns[column.id as usize];
-            column.ty == Type::Text && TextType::of(own, own.max_chars) == TextType::Varchar
-        };
-        let implied = |operand: &Option<Operand>| match operand.as_ref()? {
-            Operand::Untyped(literal) => Some(self.binder.typing.quoted.as_ref()?.get(&literal.position)?.ty()),
-            Operand::Typed(exact::Expr::Column(column)) if is_varchar(column) => Some(Type::Text),
-            Operand::Typed(value) => {
-                number.filter(|number| (1..width(*number)).contains(&width(value.ty()))).map(|number| {
-                    if number.is_float() && whole.as_ref().is_some_and(|it| it.ty() == Type::Bool) {
-                        Type::Float8
-                    } else {
-                        number
-                    }
-                })
+        let number = match (result, types.iter().copied().filter(|ty| width(*ty) > 0).max_by_key(|ty| width(*ty))) {
+            // A `real` is compared with a `double precision`, unless with several members of a list.
+            (Some(Type::Bool), Some(Type::Float4)) if !matches!(&*parent, ast::Expr::InList { list, .. } if list.len() > 1) => {
+                Some(Type::Float8)
             }
+            (Some(Type::Bool), widest) => widest,
+            _ => result,
         };
-        let mut casts = Vec::from_iter(operands.iter().map(implied));
+        // No operator takes a `varchar`, and each takes integers of any two widths.
+        let is_operator = !matches!(
+            parent,
+            ast::Expr::Function(_) | ast::Expr::Case { .. } | ast::Expr::Array(_) | ast::Expr::Tuple(_)
+        );
+        let is_converted = |from: Type, to: Type| {
+            let widens =
+                !is_operator && from.is_integer() && to.is_integer() && from != to && from.common(to) == Some(to);
+            widens || (1..width(to)).contains(&width(from))
+        };
+        let varchars = Vec::from_iter(operands.iter().map(|operand| self.is_varchar(operand)));
+        let as_integers = Vec::from_iter(varchars.iter().map(|is_varchar| is_varchar.then_some(Type::Int4)));
+        let takes_any_type = !is_operator && (is_row || self.bound(&with_casts(parent, &as_integers)).is_some());
+        let has_character = types.iter().any(|ty| ty.innermost().is_character());
+        let implied = |(operand, is_varchar): (&Option<Operand>, &bool)| match operand.as_ref()? {
+            _ if *is_varchar => (!takes_any_type).then_some(if has_character { Type::BPCHAR } else { Type::Text }),
+            Operand::Untyped(literal) => Some(self.binder.typing.quoted.as_ref()?.get(&literal.position)?.ty()),
+            Operand::Typed(value) => number.filter(|number| is_converted(value.ty(), *number)),
+        };
+        let mut casts = Vec::from_iter(operands.iter().zip(&varchars).map(implied));
         // The binder knows better where a place takes its operand as it is, as does that of 2 in `round(x, 2)`.
         let keeps_meaning = |casts: &[Option<Type>]| {
             let Some(whole) = &whole else { return true };
             let Some(Operand::Typed(cast)) = self.bound(&with_casts(parent, casts)) else { return false };
-            // Beside a `character`, a `varchar` is compared as one of those.
-            let has_character = || operands.iter().flatten().filter_map(Operand::ty).any(Type::is_character);
+            // Beside a `character`, the type of a string decides whether its trailing spaces count.
+            let is_string =
+                |(cast, is_varchar): (&Option<Type>, &bool)| cast.is_some_and(|ty| *is_varchar || ty == Type::Text);
+            let may_count_spaces = has_character && casts.iter().zip(&varchars).any(is_string);
             cast.ty().undeclared() == whole.ty().undeclared()
-                && (!casts.contains(&Some(Type::Text))
-                    || !has_character()
-                    || cast.simplify().ok() == whole.clone().simplify().ok())
+                && (!may_count_spaces || cast.simplify().ok() == whole.clone().simplify().ok())
         };
         if !keeps_meaning(&casts) {
             let mut kept = vec![None; casts.len()];

@@ -2,7 +2,7 @@
 //!
 //! Each becomes the query that finds its rows. The changed table is scanned first, and everything else is joined to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{JoinKind, Plan};
 use exact::{Column, Expr, Function, Result};
@@ -203,11 +203,9 @@ impl Binder<'_> {
 
     /// Whole rows of the table: the values that are `given` for some positions, and defaults for the others.
     pub(super) fn completed(&mut self, mut rows: Plan, given: Vec<(usize, Expr)>, table: &Table) -> Result<Plan> {
-        let defaults = table.columns.iter().map(|column| self.stored_value(None, column));
-        let mut values = defaults.collect::<Result<Vec<_>>>()?;
-        for (position, value) in given {
-            values[position] = value;
-        }
+        let mut given = BTreeMap::from_iter(given);
+        let value = |(position, column)| given.remove(&position).map_or_else(|| self.stored_value(None, column), Ok);
+        let values = table.columns.iter().enumerate().map(value).collect::<Result<Vec<_>>>()?;
         let columns = self.computed(&mut rows, values)?;
         Ok(rows.keep(columns))
     }

@@ -129,3 +129,41 @@ async fn a_key_needs_a_type_with_equality() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn a_retyped_check_has_just_the_casts_that_postgresqls_has() {
+    let cases = [
+        ("v varchar(5), c char(3), CHECK (v = ANY (ARRAY[c]))", "v TYPE varchar(9)", "'a ', 'a'"),
+        ("v varchar(5), c char(3), CHECK ((v, 1) <> (c, 1))", "v TYPE varchar(9)", "'a ', 'a'"),
+        ("v varchar(5) CHECK (to_jsonb(v) <> '1')", "v TYPE integer USING 1", "1"),
+        ("v varchar(5) CHECK (length(v) < 2)", "v TYPE integer USING 1", "10"),
+        (
+            "v varchar, w varchar, CHECK (greatest(v, w)::int < 10)",
+            "v TYPE int USING 1, ALTER w TYPE int USING 1",
+            "9, 10",
+        ),
+        ("rate real CHECK (rate IN (0.1, 0.2))", "rate TYPE real", "0.1"),
+        ("rate real CHECK (rate IN (0.1, 0.2))", "rate TYPE float8", "0.1::real"),
+        ("n integer, m bigint, CHECK (coalesce(n, m) / 2 <> 1)", "n TYPE numeric", "3, 1"),
+    ];
+    let lines = |(columns, change, row)| {
+        format!(
+            "CREATE TABLE t ({columns})\nALTER TABLE t ALTER {change}\nINSERT INTO t VALUES ({row})\nDROP TABLE t\n"
+        )
+    };
+    agrees_with_postgresql(&cases.map(lines).concat()).await;
+}
+
+#[tokio::test]
+async fn a_default_is_computed_for_the_rows_that_take_it() {
+    agrees_with_postgresql(
+        "SET TIME ZONE 'UTC'
+        CREATE TABLE t (n integer DEFAULT 24 / extract(hour FROM timestamptz '2026-01-01 05:00+00'), days date[] DEFAULT '{2026-01-01}')
+        ALTER TABLE t ALTER days TYPE timestamptz[]
+        SET TIME ZONE 'America/Lima'
+        INSERT INTO t VALUES (1) RETURNING days::text
+        INSERT INTO t SELECT 1
+        INSERT INTO t DEFAULT VALUES",
+    )
+    .await;
+}

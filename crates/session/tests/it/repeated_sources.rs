@@ -49,6 +49,8 @@ async fn each_capture_and_point_of_a_scenario_meets_the_same_change() {
     };
     let together = format!("{} SELECT a.fees, b.fees, (SELECT sum(fee) FROM bills) FROM a, b", what_if("1"));
     assert_eq!(client.run(&together).await, "2|2|2");
+    client.run(&what_if("1").replace("WHAT IF", "CREATE SCENARIO spring AS")).await;
+    assert_eq!(client.run("SELECT * FROM spring.a, spring.b").await, "2|2");
     assert_eq!(client.run(&format!("{} SWEEP $fee IN (1, 2) SELECT * FROM a", what_if("$fee"))).await, "1|2\n2|4");
 }
 

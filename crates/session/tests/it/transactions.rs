@@ -276,6 +276,7 @@ async fn a_serializable_transaction_has_read_what_decided_a_constraint_for_it() 
         ("DELETE FROM plans WHERE id = 2", true, sign, "40001"),
         ("INSERT INTO contracts VALUES (3)", true, "INSERT INTO plans VALUES (3)", "40001"),
         ("INSERT INTO plans VALUES (1)", true, "DELETE FROM plans", "40001"),
+        ("ALTER TABLE plans ADD CHECK (id < 3)", true, "INSERT INTO plans VALUES (3)", "40001"),
         ("CREATE TABLE copied (LIKE plans INCLUDING ALL)", false, "ALTER TABLE plans ADD CHECK (id > 0)", "40001"),
         // The commit checks this again.
         (
