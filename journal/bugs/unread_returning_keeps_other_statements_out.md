@@ -11,6 +11,6 @@ open blocks, it is answered.
 
 **Fix.** A reply of more than 64 KiB can be stopped again once the commit is over, and its error is then `40003` ([why](../replies-before-commits.md)). So the node takes its memory back as it does a cursor's.
 
-**Test.** `replies::a_write_whose_reply_fails_is_undone_or_called_committed` stops such a reply by a cancel, which takes the same way. No quick test fills the memory.
+**Test.** `replies::a_write_whose_reply_fails_is_undone_or_called_committed` stops such a reply by a cancel, which takes the same way. `bugs/mended/clusters/unread_returning_keeps_other_statements_out.py` fills the memory.
 
 **Cost.** A cancel or a timeout that comes during the commit of a write with a long reply now ends that reply with `40003`.

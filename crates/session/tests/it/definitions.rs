@@ -10,7 +10,7 @@ async fn a_check_keeps_its_literals_types_when_its_column_gets_another() {
     agrees_with_postgresql(
         r#"CREATE TABLE t (n integer CHECK (n > '10'), c char(3) CHECK (c IN ('a  ', 'b  ')), noon date CHECK (noon > '2026-01-01 12:00'), day date CHECK (day > '2026-01-01'), v varchar(3) CHECK (v <> 'x'), m integer CHECK (m > 0 OR v = 'a'), "o""dd" varchar(5) CHECK ("o""dd" > '10' AND "o""dd" <> '9\''x'), w varchar(3) CHECK (w = c))
         ALTER TABLE t ALTER n TYPE text
-        ALTER TABLE t ALTER n TYPE bigint, ALTER day TYPE timestamp, ALTER v TYPE text, ALTER m TYPE numeric, ALTER w TYPE varchar(4)
+        ALTER TABLE t ALTER n TYPE bigint, ALTER c TYPE char(5), ALTER day TYPE timestamp, ALTER v TYPE text, ALTER m TYPE numeric, ALTER w TYPE varchar(4)
         INSERT INTO t (c, w) VALUES ('a', 'a ')
         DELETE FROM t
         ALTER TABLE t ALTER noon TYPE timestamp, ALTER "o""dd" TYPE integer USING 0
