@@ -80,6 +80,21 @@ It also does not raise the epoch that the nodes hold the catalog to. So a node t
 
 A rolling restart had relied on the exception. A node served before its voter had returned, so the next restart made two of three blind. Now, among fewer than five voters, a node serves only once its voter is back.
 
+### Four voters
+
+We took "four nodes or fewer" for "three voters or fewer". But five nodes that retire one keep four voters, and two images among four are no quorum, so [those resumed](bugs/four_nodes_left_of_five_start_an_old_catalog.md) with all four on images.
+The model had missed it, because it too allowed only two images. Three voters were refused only since two happen to be a quorum of three.
+
+| Option | Why, or why not |
+|---|---|
+| Remove the fourth voter | Not built. An image from before the removal still has four, as do those of a cluster that is growing, and of one that 0.6 has left so. |
+| Count every restarted voter as blind, among fewer than five | Sound, and would let two of four restart together. Not chosen: a cluster of four nodes would then have two rules, by how it came to have them. |
+| Among fewer than five, at most one may have restarted | Chosen. |
+
+The model now starts from one to five voters, grows and shrinks between one and six, and allows any number of images whenever they show fewer than five. A write among four needs only three of them there, as it does on four nodes.
+
+It costs a recovery also where a large cluster stops just while it has four voters, between the removal of a wiped one and the promotion of its learner.
+
 ## What stays
 
 Three or more old images among five voters that are all there, if the others have been down since and no later node is heard. That has the same bytes as a power cut, and is more than the two faults that are promised.

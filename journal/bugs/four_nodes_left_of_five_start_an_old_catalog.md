@@ -1,6 +1,6 @@
 # A cluster that has shrunk to four nodes starts unaided from old images of its disks
 
-State: open
+State: mended
 Class: lost
 Found by: a tester of 0.6 (a model)
 
@@ -11,6 +11,9 @@ takes a load. After a power cut the four start on the images while the new node 
 `is_current_with` (voters/proof.rs) takes two possible images among four for proof, since `blind <= voters / 2`. docs/recovery.md has no row for four voters.
 The control is a cluster that was founded with four nodes, and so has three voters.
 
-**Fix.** None yet.
+**Fix.** Among fewer than five voters, [at most one may have restarted](../cold-start.md#four-voters), however the cluster came to have them.
 
-**Test.** `bugs/long/lost/four_nodes_left_of_five_start_an_old_catalog.py`, which is expected to fail.
+**Test.** `voters::histories`, for one to six voters and any number of images, and `four_voters_or_fewer_resume_only_if_at_most_one_of_several_has_restarted` in
+`cluster/src/voters/resume.rs`.
+
+**Cost.** Four voters take `whatif cluster recover` after a cold start, or after two of them have restarted together.

@@ -1,9 +1,9 @@
 //! Holds [`who_resumes`] to every cold start that can follow a short history.
 //!
-//! A history is one write among a few changes of voters, of which there are three or five at first. The rule is not told which
+//! A history is one write among a few changes of voters, of which there are one to six. The rule is not told which
 //! nodes there are, so any may have been added or retired meanwhile. Any node may have dropped out after any step, as long as
-//! each step has its quorum, and the write four voters or all. Afterwards any nodes are missing, any have run throughout, and
-//! up to two of the rest are back at an earlier step. No node has a mark, which is the worst case.
+//! each step has its quorum, and the write the voters that it needs. Afterwards any nodes are missing, any have run throughout, and
+//! up to two of the rest are back at an earlier step: or any number, if they then show fewer than five voters. No node has a mark, which is the worst case.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,7 @@ use super::proof::Testimony;
 use super::resume::who_resumes;
 use crate::catalog::FORGETS_AFTER;
 use crate::catalog::mark::{LogEnd, Reign};
+use crate::placement::voters_for_a_change;
 
 /// A set of nodes, with a bit for each.
 type Nodes = u32;
@@ -43,7 +44,7 @@ impl Past {
             let (last, has_written) = (past.voters[past.steps.len()], past.steps.contains(&Step::Write));
             let promoted = last | (last + 1).next_power_of_two();
             for (step, next) in [(Step::Write, last), (Step::Promote, promoted), (Step::Remove, last & (last - 1))] {
-                let is_possible = (3..=6).contains(&next.count_ones()) && next < 1 << nodes;
+                let is_possible = (1..=6).contains(&next.count_ones()) && next < 1 << nodes;
                 if is_possible && past.steps.len() < steps_max && !(has_written && step == Step::Write) {
                     let (steps, voters) = ([&past.steps[..], &[step]].concat(), [&past.voters[..], &[next]].concat());
                     unfinished.push(Past { nodes, steps, voters });
@@ -54,20 +55,21 @@ impl Past {
         all
     }
 
-    /// Whether the steps can have been taken, if the missing nodes and two on old images took part in all of them.
-    fn can_end_in(&self, shown: &[Shown]) -> bool {
+    /// Whether the steps can have been taken, if the missing nodes and those on old images took part in all of them.
+    fn can_end_in(&self, shown: &[Shown], looks_small: bool) -> bool {
         let those = |is: &dyn Fn(Shown) -> bool| (0..self.nodes).map(|at| Nodes::from(is(shown[at])) << at).sum();
         let [missing, restarted]: [Nodes; 2] =
             [Testimony::Missing, Testimony::FromDisk].map(|kind| those(&|(testimony, _)| testimony == kind));
         let was_taken = |at: usize, hidden: Nodes| {
             let in_touch = hidden | those(&|(_, steps)| steps > at);
             let (before, after) = (self.voters[at], self.voters[at + 1]);
-            let voters = before.count_ones();
-            let needed = if self.steps[at] == Step::Write { voters.min(4) } else { voters / 2 + 1 };
-            (in_touch & before).count_ones() >= needed && after & !before & !in_touch == 0
+            let voters = before.count_ones() as usize;
+            let for_a_write = if self.steps[at] == Step::Write { voters_for_a_change(voters) } else { 0 };
+            (in_touch & before).count_ones() as usize >= for_a_write.max(voters / 2 + 1)
+                && after & !before & !in_touch == 0
         };
         let is_possible = |old: Nodes| (0..self.steps.len()).rev().all(|at| was_taken(at, missing | (old & restarted)));
-        is_possible(restarted) && (0..self.nodes).any(|a| (0..a).any(|b| is_possible(1 << a | 1 << b)))
+        is_possible(restarted) && (looks_small || (0..self.nodes).any(|a| (0..a).any(|b| is_possible(1 << a | 1 << b))))
     }
 
     /// The node that the next step promotes is its learner.
@@ -113,7 +115,7 @@ fn check_all_cold_starts(past: &Past) -> usize {
         for lag in [0, 1] {
             let voters = past.voters[newest(&shown, lag)];
             let has_write = (0..past.nodes).any(|node| voters >> node & 1 == 1 && shown[node].1 > write);
-            if !has_write && past.can_end_in(&shown) {
+            if !has_write && past.can_end_in(&shown, voters.count_ones() < 5) {
                 dangerous += 1;
                 let resumes = [false, true].map(|are_wiped| past.resumes(&shown, lag, are_wiped));
                 assert_eq!(resumes, [false; 2], "{past:?} is forgotten by {shown:?}, with a lag of {lag}");
@@ -124,8 +126,9 @@ fn check_all_cold_starts(past: &Past) -> usize {
 }
 
 #[test]
-fn no_cold_start_forgets_a_write_though_two_nodes_are_on_old_images() {
-    for (nodes, first, steps_max) in [(5, 0b111, 4), (5, 0b11111, 4), (6, 0b11111, 4), (7, 0b11111, 3)] {
+fn no_cold_start_forgets_a_write_though_two_nodes_or_all_of_a_few_are_on_old_images() {
+    let few = [(4, 0b1, 5), (4, 0b11, 4), (5, 0b111, 4), (5, 0b1111, 4)];
+    for (nodes, first, steps_max) in few.into_iter().chain([(5, 0b11111, 4), (6, 0b11111, 4), (7, 0b11111, 3)]) {
         let dangerous: usize = Past::all(nodes, first, steps_max).iter().map(check_all_cold_starts).sum();
         println!("{nodes} nodes: {dangerous} cold starts lack the write");
         assert!(dangerous > 0);
@@ -133,14 +136,14 @@ fn no_cold_start_forgets_a_write_though_two_nodes_are_on_old_images() {
 }
 
 #[test]
-fn a_power_cut_that_ruins_no_disk_needs_an_operator_only_if_two_images_could_be_a_quorum() {
-    for past in (5..=7).flat_map(|nodes| [0b111, 0b11111].map(|first| Past::all(nodes, first, 4))).flatten() {
+fn a_power_cut_that_ruins_no_disk_needs_an_operator_only_among_fewer_than_five_voters() {
+    for past in
+        (5..=7).flat_map(|nodes| [0b1, 0b111, 0b1111, 0b11111].map(|first| Past::all(nodes, first, 4))).flatten()
+    {
         let shown = vec![(Testimony::FromDisk, past.steps.len()); past.nodes];
         for lag in [0, 1] {
-            let listed = past.steps.len() - lag;
-            let may_be_one_fewer = past.steps[listed..].iter().any(|step| *step != Step::Write);
-            let fewest = past.voters[listed].count_ones() - u32::from(may_be_one_fewer);
-            assert_eq!(past.resumes(&shown, lag, false), fewest > 3, "{past:?}, with a lag of {lag}");
+            let listed = past.voters[past.steps.len() - lag].count_ones();
+            assert_eq!(past.resumes(&shown, lag, false), listed >= 5, "{past:?}, with a lag of {lag}");
         }
     }
 }

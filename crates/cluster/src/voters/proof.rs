@@ -10,12 +10,13 @@
 //! A B C        A and B may be on images from before they added two nodes, and wrote with those
 //! ```
 //!
-//! So the blind must be fewer than a quorum, however few the voters are. `journal/cold-start.md` has the whole argument, and
+//! So the blind must be fewer than a quorum, however few the voters are. Fewer than five may *all* be on images from when the cluster
+//! was small, be it before it grew or after it shrank. Among those, at most one may have restarted. `journal/cold-start.md` has the whole argument, and
 //! `histories` holds the rule to a model.
 
 use serde::{Deserialize, Serialize};
 
-use crate::placement::voters_for_a_change;
+use crate::placement::{voters_for_a_change, voters_wanted};
 
 const OLD_IMAGES_MAX: usize = 2;
 
@@ -48,7 +49,10 @@ pub(crate) struct Attendance {
 
 impl Attendance {
     pub fn proves_current(&self) -> bool {
-        self.count(Testimony::Founding) > 0 || self.is_current_with(self.count(Testimony::FromDisk).min(OLD_IMAGES_MAX))
+        let restarted = self.count(Testimony::FromDisk);
+        let may_be_small_clusters_images = self.voters.len() < voters_wanted(usize::MAX) && restarted > 1;
+        self.count(Testimony::Founding) > 0
+            || (!may_be_small_clusters_images && self.is_current_with(restarted.min(OLD_IMAGES_MAX)))
     }
 
     /// Whether every voter is there, and all that could be wrong is that their disks are images.

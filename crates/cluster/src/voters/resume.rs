@@ -42,7 +42,7 @@ pub(crate) enum Obstacle {
     Unproven {
         missing: Vec<String>,
     },
-    /// Every voter is there, but those that have restarted could be a quorum of old images.
+    /// Every voter is there, but they are few, and those that have restarted could be on old images.
     Restarted,
     FormerQuorum,
     /// The best log counts its votes among more voters than can safely start.
@@ -82,8 +82,8 @@ impl Obstacle {
             Obstacle::Restarted => {
                 return format!(
                     "the catalog does not start: the nodes that are here cannot prove that they have its latest changes, \
-                     since most of its few voters have restarted, and could be on old images of their disks. If they are on \
-                     their own disks, nothing is lost when you run {recover}"
+                     since half or most of its few voters have restarted, and could be on old images of their disks. If they \
+                     are on their own disks, nothing is lost when you run {recover}"
                 );
             }
             Obstacle::FormerQuorum => "does not start: too many logs are from before the voters were last changed",
@@ -372,16 +372,16 @@ mod tests {
     }
 
     #[test]
-    fn three_voters_or_fewer_resume_only_if_no_quorum_of_them_has_restarted() {
-        for voters in 1..=3 {
+    fn four_voters_or_fewer_resume_only_if_at_most_one_of_several_has_restarted() {
+        for voters in 1..=4 {
             let few = Membership { members: membership().members[..voters].to_vec(), ..membership() };
             for restarted in 0..=voters {
-                let mut reports = first_hand(stopped(&[9; 3]));
+                let mut reports = first_hand(stopped(&[9; 4]));
                 (0..restarted as u64).for_each(|id| of(&mut reports, id).testimony = Testimony::FromDisk);
                 let obstacle = who_resumes(&few, &reports, FORGETS_AFTER, None).err();
                 assert_eq!(
                     obstacle,
-                    (restarted >= few.quorum()).then_some(Obstacle::Restarted),
+                    (restarted >= few.quorum().min(2)).then_some(Obstacle::Restarted),
                     "{restarted} of {voters}"
                 );
             }
