@@ -113,7 +113,7 @@ impl Vector {
 }
 
 /// Some row must be present.
-fn extremes_among<T: Copy + Ord>(values: &[T], present: &BooleanBuffer) -> (T, T) {
+pub(crate) fn extremes_among<T: Copy + Ord>(values: &[T], present: &BooleanBuffer) -> (T, T) {
     let widen = |(min, max): (T, T), value: &T| (min.min(*value), max.max(*value));
     let first = values[present.set_indices().next().expect("a row is present")];
     present.set_slices().fold((first, first), |ends, (start, end)| values[start..end].iter().fold(ends, widen))

@@ -8,6 +8,7 @@ use std::collections::hash_map::Entry;
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 
+use crate::bounds::extremes_among;
 use crate::fused::{self, Operand};
 use crate::kernel::{self, lanes};
 use crate::{Code, Column, Data, Error, Expr, Function, Result, Type, Value, Vector, scalar};
@@ -297,17 +298,22 @@ pub(crate) fn check_size(bytes: usize) -> Result<()> {
 }
 
 /// Where one argument varies, and among few values, computes the function once for each of those. They may include
-/// some that no row has, so an error proves nothing.
+/// some that no row has, so an error proves nothing. What lies under a NULL need be no value of its type, and is left out.
 fn tabulated(function: &Function, args: &[Vector], ty: Type) -> Option<Vector> {
     let mut varying = args.iter().filter(|arg| arg.as_constant().is_none());
     let (arg, None) = (varying.next().filter(|_| function.is_strict())?, varying.next()) else { return None };
+    let present = Some(arg.present()).filter(|present| present.count_set_bits() > 0)?;
     let (domain, codes) = match &arg.data {
-        &Data::Narrow { ref values, min, max } if max.abs_diff(min) < arg.len as u64 / 2 => (
-            Vector::narrow((min..=max).collect(), arg.ty, None),
-            lanes::map(values, |value| value.wrapping_sub(min) as u32),
-        ),
+        &Data::Narrow { ref values, min, max } if max.abs_diff(min) < arg.len as u64 / 2 => {
+            // The vector's own bounds may be those of NULLs, also of some that a filter has since removed.
+            let (min, max) = extremes_among(values, &present);
+            (
+                Vector::narrow((min..=max).collect(), arg.ty, None),
+                lanes::map(values, |value| (value.max(min).min(max) - min) as u32),
+            )
+        }
         Data::Text(texts) => {
-            let (texts, codes) = kernel::text::distinct(texts, arg.len / 8)?;
+            let (texts, codes) = kernel::text::distinct(texts, &present, arg.len / 8)?;
             (Vector::from_arrow(&texts, arg.ty), codes.into())
         }
         _ => return None,

@@ -40,13 +40,18 @@ pub(crate) fn take(array: &StringViewArray, rows: &[u32]) -> StringViewArray {
     unsafe { assemble(lanes::take(array.views(), rows, 0), array.data_buffers().into(), None) }
 }
 
-/// The distinct views, if there are at most `most`, and each row's place among them. Long texts that are equal may
-/// have different views, but those from a Parquet dictionary do not.
-pub(crate) fn distinct(array: &StringViewArray, most: usize) -> Option<(StringViewArray, Vec<u32>)> {
+/// The distinct views of the rows that are present, if there are at most `most`, and each such row's place among them. Long
+/// texts that are equal may have different views, but those from a Parquet dictionary do not.
+pub(crate) fn distinct(
+    array: &StringViewArray,
+    present: &BooleanBuffer,
+    most: usize,
+) -> Option<(StringViewArray, Vec<u32>)> {
     let (mut seen, mut first_rows) = (foldhash::HashMap::<u128, u32>::default(), Vec::new());
-    let mut codes = vec![0; array.len()];
-    for (row, (view, code)) in array.views().iter().zip(&mut codes).enumerate() {
-        *code = match seen.get(view) {
+    let (views, mut codes) = (array.views(), vec![0; array.len()]);
+    for row in present.set_slices().flat_map(|(start, end)| start..end) {
+        let view = &views[row];
+        codes[row] = match seen.get(view) {
             Some(code) => *code,
             None if first_rows.len() == most => return None,
             None => {

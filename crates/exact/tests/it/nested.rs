@@ -164,6 +164,35 @@ fn check(referee: &mut Referee, rng: &mut StdRng, function: &Function, types: &[
     }
 }
 
+/// A vector of few different values has a function computed once for each.
+#[test]
+fn calls_never_see_what_lies_under_a_null() {
+    const MANY_ROWS: usize = 64;
+    let rng = &mut StdRng::seed_from_u64(0);
+    for function in functions::functions() {
+        for types in signatures(&function).choose_multiple(rng, 12) {
+            let varying = rng.random_range(0..types.len());
+            let few = [Value::Null, value(rng, types[varying]), value(rng, types[varying])];
+            let args = types.iter().enumerate().map(|(place, ty)| match place == varying {
+                true => Column { id: 0, ty: *ty }.into(),
+                false => Expr::Literal(value(rng, *ty), *ty),
+            });
+            let Some(call) = functions::call(&function, args.collect()) else { continue };
+            let Ok(results) = few.iter().map(|it| call.evaluate_row(&|_| it.clone())).collect::<Result<Vec<_>, _>>()
+            else {
+                continue;
+            };
+            let rows = (0..MANY_ROWS as u32).map(|row| row % 3).collect_vec();
+            let vector = call.evaluate(MANY_ROWS, &|column| Vector::from_values(&few, column.ty).take(&rows)).unwrap();
+            assert_eq!(
+                vector.values().collect_vec(),
+                results.into_iter().cycle().take(MANY_ROWS).collect_vec(),
+                "{call}"
+            );
+        }
+    }
+}
+
 /// Keys, sorts and shards go by these bytes and hashes alone.
 #[test]
 fn canonical_bytes_sort_as_the_values_do() {
