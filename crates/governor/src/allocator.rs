@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicIsize, AtomicPtr};
 
 use crate::alarm;
+use crate::ceiling::wait_for_room;
 use crate::scope::{Meter, with_current};
 
 const LARGE_BYTES: usize = 32 << 10;
@@ -46,13 +47,13 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Counting<A> {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promise.
-        charge(unsafe { self.0.alloc(layout) }, layout.size())
+        charge(unsafe { self.0.alloc(layout) }, layout.size(), 0)
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promise.
-        charge(unsafe { self.0.alloc_zeroed(layout) }, layout.size())
+        charge(unsafe { self.0.alloc_zeroed(layout) }, layout.size(), 0)
     }
 
     #[inline]
@@ -69,18 +70,18 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Counting<A> {
         // SAFETY: the caller's promise.
         let moved = unsafe { self.0.realloc(block, layout, new_size) };
         if moved.is_null() {
-            charge(block, layout.size());
+            charge(block, layout.size(), 0);
         }
-        charge(moved, new_size)
+        charge(moved, new_size, new_size.saturating_sub(layout.size()))
     }
 }
 
 #[inline]
-fn charge(block: *mut u8, bytes: usize) -> *mut u8 {
+fn charge(block: *mut u8, bytes: usize, spare_bytes: usize) -> *mut u8 {
     match bytes {
         _ if block.is_null() => {}
         ..LARGE_BYTES => count_small(bytes as isize),
-        _ => charge_large(block, bytes as isize),
+        _ => charge_large(block, bytes as isize, spare_bytes),
     }
     block
 }
@@ -129,11 +130,12 @@ impl Drop for SettleAtExit {
 }
 
 #[inline(never)]
-fn charge_large(block: *mut u8, bytes: isize) {
+fn charge_large(block: *mut u8, bytes: isize, spare_bytes: usize) {
     alarm::note(ALLOCATED_BYTES.fetch_add(bytes, Relaxed) + bytes);
     if let Some(meter) = with_current(|scope| scope.meter.clone()) {
         meter.bytes.fetch_add(bytes, Relaxed);
         replace_owner(block, Some(meter));
+        with_current(|scope| wait_for_room(scope, spare_bytes));
     }
 }
 

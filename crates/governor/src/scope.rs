@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use crate::alarm;
 use crate::allocator::settle;
+use crate::ceiling::{Waits, wait_for_room};
 
 thread_local! {
     /// Null, or the scope whose [`Scope::run`] is innermost on this thread's stack.
@@ -21,6 +22,7 @@ static ASIDE: OnceLock<fn()> = OnceLock::new();
 #[derive(Default)]
 pub struct Meter {
     pub(crate) bytes: AtomicIsize,
+    pub(crate) waits: Waits,
     is_stopped: AtomicBool,
     has_unwound: AtomicBool,
 }
@@ -90,7 +92,7 @@ impl Scope {
     }
 
     #[inline]
-    fn must_stop(&self) -> bool {
+    pub(crate) fn must_stop(&self) -> bool {
         self.is_abandoned.load(Relaxed) | self.meter.is_stopped.load(Relaxed)
     }
 }
@@ -124,6 +126,7 @@ pub fn checkpoint() {
 fn interrupt() {
     if with_current(|scope| scope.owes_alarm.swap(false, Relaxed)) == Some(true) {
         alarm::sound();
+        with_current(|scope| (!scope.must_stop()).then(|| wait_for_room(scope, 0)));
     }
     if with_current(|scope| scope.is_called_aside.swap(false, Relaxed)) == Some(true)
         && let Some(listener) = ASIDE.get()

@@ -6,6 +6,8 @@
 //! | Within one | Free blocks go back to the kernel at every look. |
 //! | Near all of it, with the program's own pages | Those go back too. They are counted nowhere else, so no statement fails for them. |
 //! | Within a step of all of it even so, or with seven eighths allocated | [`Caches`] give way. Once they are empty, the largest statement fails or [starts again](crate::Restartable), and the others go on. |
+//! | The same, until that memory has really gone | A statement that could be the next victim [waits](governor::Ceiling) when it allocates. If it has waited in vain, it is one. |
+//! | A step past all of it | Those that are stopping wait too. The largest of them is not counted on, so others make room, and they go on one at a time. |
 //!
 //! Operators that can spill have budgets of their own, and should never get that far. This is for whatever no budget foresaw.
 //!
@@ -83,6 +85,15 @@ pub(crate) fn relieve() {
     let left_bytes = limit_bytes.saturating_sub(used_bytes);
     let step_bytes = (left_bytes / 2).clamp(limit_bytes / VICTIM_ONE_IN_MIN, limit_bytes / STEP_ONE_IN);
     governor::set_alarm(allocated_bytes + step_bytes, relieve);
+    let ceiling = |most_bytes: usize, used_bytes| allocated_bytes.saturating_add(most_bytes).saturating_sub(used_bytes);
+    governor::set_ceiling(governor::Ceiling {
+        working_bytes: ceiling(limit_bytes, used_bytes),
+        stopping_bytes: ceiling(
+            limit_bytes.saturating_add(limit_bytes / STEP_ONE_IN),
+            resident_bytes.max(allocated_bytes),
+        ),
+        modest_bytes: limit_bytes / VICTIM_ONE_IN_MIN,
+    });
     if used_bytes > limit_bytes {
         free(used_bytes - limit_bytes, limit_bytes, &caches);
     }
@@ -143,18 +154,25 @@ pub(crate) fn tidy() {
 /// Stops the largest statements, until those that are stopping will free enough. All that their clients hold up count as
 /// one, since any number of those may be open.
 fn stop_the_largest(excess_bytes: usize, limit_bytes: usize) {
-    let mut leaving_bytes = 0;
-    let mut held_up = Holders::default();
-    let mut working = Holders::default();
+    let victim_bytes_min = limit_bytes / VICTIM_ONE_IN_MIN;
+    let [mut leaving, mut stuck, mut held_up, mut working] = <[Holders; 4]>::default();
     for account in Account::all() {
         let is_letting_go = account.restarts.is_letting_go() && account.bytes() <= limit_bytes / CROWDED_ONE_IN_MIN;
         if account.stop_reason().is_some() || is_letting_go {
-            leaving_bytes += account.bytes();
-        } else if !account.is_committing() {
+            if account.meter.is_stuck() { &mut stuck } else { &mut leaving }.push(account);
+        } else if account.is_committing() {
+            continue;
+        } else if account.meter.take_vain_wait() {
+            crowd_out(&account, Error::crowded_out);
+            leaving.push(account);
+        } else {
             if account.is_held_up_by_client() { &mut held_up } else { &mut working }.push(account);
         }
     }
-    let victim_bytes_min = limit_bytes / VICTIM_ONE_IN_MIN;
+    let staying_bytes = stuck.largest_bytes();
+    let mut leaving_bytes = leaving.bytes + stuck.bytes - staying_bytes;
+    let is_any_going = leaving.largest_bytes() >= victim_bytes_min;
+    let were_leaving_bytes = leaving_bytes;
     while leaving_bytes <= excess_bytes {
         let all_held_up_bytes = held_up.bytes;
         if all_held_up_bytes > working.largest_bytes().max(victim_bytes_min) {
@@ -174,18 +192,32 @@ fn stop_the_largest(excess_bytes: usize, limit_bytes: usize) {
                 working.push(account);
                 continue;
             } else {
-                account.note_crowded_out();
-                if !account.restarts.order() {
+                crowd_out(&account, || {
                     let is_rival = |other: &Arc<Account>| other.id() != account.id() && other.bytes() > 0;
                     let rivals_bytes: usize =
                         Account::all().into_iter().filter(is_rival).map(|other| other.bytes()).sum();
-                    stop(&account, if rivals_bytes >= victim_bytes_min { Error::crowded_out() } else { too_large() });
-                }
+                    if rivals_bytes >= victim_bytes_min { Error::crowded_out() } else { too_large() }
+                });
             }
             leaving_bytes += bytes;
         } else {
             break;
         }
+    }
+    // Those that were told to leave just now have their chance first.
+    if !is_any_going
+        && leaving_bytes == were_leaving_bytes
+        && let Some(smallest) = stuck.by_bytes.values().next()
+    {
+        smallest.meter.let_through();
+    }
+}
+
+/// Has a statement start again, or fails one that cannot.
+fn crowd_out(account: &Account, error: impl FnOnce() -> Error) {
+    account.note_crowded_out();
+    if !account.restarts.order() {
+        stop(account, error());
     }
 }
 
@@ -302,5 +334,24 @@ mod tests {
         let _rows = Scope::new(modest.meter.clone()).run(|| std::hint::black_box(vec![0u8; 12 << 20])).unwrap();
         stop_the_largest(1, LIMIT_MIB << 20);
         assert!(!modest.stop_reason().unwrap().is_crowded_out());
+        drop(modest);
+
+        // One that is stopped and still grows is not counted on. It goes on once the others have made room.
+        let (runaway, other) = (Account::current(), query_holding(30).await);
+        let ceiling = |bytes| governor::Ceiling { working_bytes: bytes, stopping_bytes: bytes, modest_bytes: 1 << 20 };
+        governor::set_ceiling(ceiling(0));
+        let scope = Scope::new(runaway.meter.clone());
+        let growing = std::thread::spawn(move || scope.run(|| std::hint::black_box(vec![0u8; 80 << 20]).len()));
+        while !runaway.meter.is_stuck() {
+            std::thread::yield_now();
+        }
+        runaway.stop(Error::crowded_out());
+        stop_the_largest(1, LIMIT_MIB << 20);
+        assert!(other.0.restarts.was_ordered() && runaway.meter.is_stuck());
+        drop(other);
+        stop_the_largest(1, LIMIT_MIB << 20);
+        assert!(!runaway.meter.is_stuck());
+        growing.join().unwrap().unwrap();
+        governor::set_ceiling(ceiling(usize::MAX));
     }
 }

@@ -177,6 +177,8 @@ impl MemoryPool for Pool {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
+        // Within a sort or a merge of many batches, this is the only code of ours that runs.
+        governor::checkpoint();
         let mut state = self.state.lock();
         if !self.has_room(&state.all, reservation, bytes)
             && let Some(why) = self.refusal(&state, reservation, bytes)
