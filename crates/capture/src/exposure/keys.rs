@@ -9,15 +9,17 @@ use itertools::Itertools;
 /// A table, and a position among its columns.
 type TableColumn<'a> = (&'a str, usize);
 
-/// The query tests a value that is made of `own` together with one that is made of `other`. Each link is there both ways.
+/// The query tests or looks up a value that is made of `own` together with one that is made of `other`. Each link is there both ways.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Link<'a> {
     pub own: TableColumn<'a>,
     pub other: TableColumn<'a>,
-    pub is_equality: bool,
+    is_equality: bool,
+    /// Whether `own` names the rows that it is paired with, as in an equality or as the key of a lookup.
+    pub is_key: bool,
 }
 
-/// All equalities, all other tests that have two tables in them, and the same for whatever is equal to their columns.
+/// All equalities, all other calls that have two tables in them and can pick rows, and the same for whatever is equal to their columns.
 pub(super) fn links(query: &Plan) -> BTreeSet<Link<'_>> {
     let mut search = Search::default();
     search.take_in(query);
@@ -55,15 +57,24 @@ impl<'a> Search<'a> {
                 self.group_by(keys);
                 aggregates.iter().for_each(|(column, aggregate)| self.derive(*column, aggregate.argument.columns()));
             }
-            Plan::Window { window, .. } => {
+            Plan::Window { input, window } => {
                 self.group_by(&window.partition);
-                window
-                    .calls
-                    .iter()
-                    .for_each(|(column, call)| self.derive(*column, call.exprs().flat_map(Expr::columns)));
+                for (column, call) in &window.calls {
+                    let parts = Columns::from_iter(call.exprs().flat_map(|value| self.parts_of(value)));
+                    self.link_all(&parts, None);
+                    self.derive(*column, parts.iter().copied());
+                    // A row's number stands for what the rows are told apart by.
+                    if self.origins_of(*column).is_empty() {
+                        let order = Vec::from_iter(window.order.iter().map(|key| key.column));
+                        self.derive(*column, if order.is_empty() { input.columns() } else { order });
+                    }
+                }
             }
             Plan::Extend { column, .. } | Plan::Series { column, .. } => {
                 let parts = Columns::from_iter(operator.exprs().into_iter().flat_map(|value| self.parts_of(value)));
+                if matches!(operator, Plan::Series { .. }) {
+                    self.link_all(&parts, None);
+                }
                 self.derive(*column, parts.iter().copied());
                 self.parts.insert(*column, parts);
             }
@@ -86,21 +97,37 @@ impl<'a> Search<'a> {
     }
 
     /// Not side by side, since `a - b = 0` joins too.
-    fn look_at(&mut self, test: &Expr) {
+    fn look_at(&mut self, call: &Expr) {
         use Function::*;
-        let Expr::Call { function, args, ty: Type::Bool } = test else { return };
-        // These only pass on what their operands have tested.
-        if matches!(function, And | Or | Not | Case | Coalesce)
-            || args.iter().any(|arg| arg.ty() == Type::Bool && arg.literal().is_some())
-        {
+        let Expr::Call { function, args, ty } = call else { return };
+        let is_truth_tested =
+            *ty == Type::Bool && args.iter().any(|arg| arg.ty() == Type::Bool && arg.literal().is_some());
+        if is_truth_tested || picks_nothing(function, args) {
             return;
         }
-        let is_equality = matches!(function, Equal | NotEqual | Same);
-        for (one, other) in self.parts_of(test).iter().tuple_combinations() {
+        self.link_all(&self.parts_of(call), matches!(function, Equal | NotEqual | Same | NullIf).then_some(function));
+        if is_lookup(function) {
+            let keys = Vec::from_iter(args[1..].iter().flat_map(Expr::columns).flat_map(|key| self.origins_of(key)));
+            let within = Vec::from_iter(args[0].columns().into_iter().flat_map(|part| self.origins_of(part)));
+            let pairs = keys.iter().cartesian_product(&within).filter(|(key, _)| !within.contains(key));
+            self.links.extend(pairs.map(|(own, other)| Link {
+                own: *own,
+                other: *other,
+                is_equality: false,
+                is_key: true,
+            }));
+        }
+    }
+
+    /// Links the columns of different tables that these are made of. An `equality` links those of one table too.
+    fn link_all(&mut self, parts: &Columns, equality: Option<&Function>) {
+        for (one, other) in parts.iter().tuple_combinations() {
             for (a, b) in self.origins_of(*one).into_iter().cartesian_product(&self.origins_of(*other)) {
                 // `Same` pairs a subquery's outer rows with themselves.
-                if a.0 != b.0 || (is_equality && (a != *b || *function != Same)) {
-                    self.link(a, *b, is_equality);
+                if a.0 != b.0
+                    || equality.is_some_and(|test| *test != Function::NullIf && (a != *b || *test != Function::Same))
+                {
+                    self.link(a, *b, equality.is_some());
                 }
             }
         }
@@ -135,6 +162,41 @@ impl<'a> Search<'a> {
     }
 
     fn link(&mut self, a: TableColumn<'a>, b: TableColumn<'a>, is_equality: bool) {
-        self.links.extend([(a, b), (b, a)].map(|(own, other)| Link { own, other, is_equality }));
+        self.links.extend([(a, b), (b, a)].map(|(own, other)| Link { own, other, is_equality, is_key: is_equality }));
     }
+}
+
+/// Whether a call treats all rows alike, as a price times a quantity does, or only passes on what its operands have tested.
+/// Any other may single rows out: a lookup, a part of a text, a remainder, a distance.
+fn picks_nothing(function: &Function, args: &[Expr]) -> bool {
+    use Function::*;
+    match function {
+        And | Or | Not | Case | Coalesce => true,
+        Add | Subtract | Multiply | Negate | Cast | Canonical | NotNull(_) | Presumed(_) | Varchar { .. } | OnlyRow => {
+            true
+        }
+        Divide | Round | Truncate | Ceil | Floor => args[1..].iter().all(|arg| arg.columns().is_empty()),
+        Local(_, function) => picks_nothing(function, args),
+        _ => false,
+    }
+}
+
+/// Whether the later arguments name a part of the first.
+fn is_lookup(function: &Function) -> bool {
+    use Function::*;
+    matches!(
+        function,
+        Field
+            | FieldText
+            | Path
+            | PathText
+            | HasKey
+            | Element
+            | Slice
+            | ArrayPosition
+            | ArrayPositions
+            | Substring
+            | SplitPart
+            | Position
+    )
 }

@@ -135,7 +135,7 @@ fn picked_by(change: &Change, links: &BTreeSet<Link>) -> Vec<usize> {
     };
     let mut columns = condition.columns();
     for (position, value) in set {
-        let is_key = links.iter().any(|link| link.is_equality && link.own == (&change.table, *position));
+        let is_key = links.iter().any(|link| link.is_key && link.own == (&change.table, *position));
         let is_plain = only_computes_with(value, *position) && !is_key;
         columns.extend(value.columns().into_iter().filter(|column| !is_plain || column.id as usize != *position));
     }

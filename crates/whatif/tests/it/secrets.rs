@@ -105,3 +105,40 @@ fn what_a_user_may_not_read_changes_nothing_that_she_is_told() {
     }
     assert!(answered > 100, "only {answered} were answered");
 }
+
+#[test]
+fn a_grantee_cannot_choose_the_key_of_any_lookup_in_a_hidden_table() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let mut owner = service.connect(0).unwrap();
+    let tables = "CREATE TABLE salaries (id integer, pay integer); INSERT INTO salaries VALUES (1, 10), (2, 20), (3, 987);
+        CREATE TABLE team (id integer); INSERT INTO team VALUES (1), (2); CREATE USER ann PASSWORD 'x'; GRANT SELECT ON team TO ann";
+    owner.execute(tables).unwrap();
+    let mut ann = sign_in(&service, "ann", Some("x")).unwrap();
+    let mut refusal = |value: &str, hidden: &str, allowed: &str, scenario: &str| {
+        let capture = format!("CREATE CAPTURE c AS SELECT sum({value}) FROM team t, {hidden} ALLOW ({allowed})");
+        owner.execute("DROP CAPTURE IF EXISTS c").unwrap();
+        owner.execute(&capture).unwrap();
+        owner.execute("GRANT SELECT ON c TO ann").unwrap();
+        ann.run(&format!("WHAT IF ({scenario}) TABLE c")).unwrap().err().map(|failure| failure.code.to_string())
+    };
+    let object = "(SELECT jsonb_object_agg(id, pay) AS pays FROM salaries) s";
+    for (value, hidden) in [
+        ("(pays ->> t.id::text)::integer", object),
+        ("pays[t.id]", "(SELECT array_agg(pay ORDER BY id) AS pays FROM salaries) s"),
+        (
+            "split_part(pays, ',', t.id)::integer",
+            "(SELECT string_agg(pay::text, ',' ORDER BY id) AS pays FROM salaries) s",
+        ),
+        ("pay * (1 - abs(sign(t.id - s.id)))", "salaries s"),
+        ("pay * (t.id / s.id) * (s.id / t.id)", "salaries s"),
+        ("pay", "salaries s, generate_series(t.id, s.id) up, generate_series(s.id, t.id) down"),
+        ("pay", "(SELECT pay, row_number() OVER (ORDER BY id) AS place FROM salaries) s WHERE place = t.id"),
+    ] {
+        for scenario in ["INSERT INTO team VALUES (3)", "UPDATE team SET id = 3"] {
+            assert_eq!(refusal(value, hidden, "ALL", scenario).as_deref(), Some("42501"), "{value} over {hidden}");
+        }
+    }
+    assert_eq!(refusal("round(pay * t.id / 60.0, 2)", "salaries s", "ALL", "UPDATE team SET id = 3"), None);
+    let raise = "UPDATE salaries SET pay = pay * 2";
+    assert_eq!(refusal("(pays ->> t.id::text)::integer", object, "UPDATE salaries SET pay", raise), None);
+}
