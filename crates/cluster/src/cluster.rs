@@ -564,7 +564,7 @@ impl Cluster {
     }
 
     /// Keeps only a part of the reason of each write that has failed. A lone node's file keeps no trace of the rest, but
-    /// etcd's do. So this gives `false` if it has cut a reason there that may quote a row.
+    /// etcd's do. So this gives `false` if it has ever cut a reason there that may quote a row.
     pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<bool> {
         self.timed(self.node.committer.shorten_failures(shorten)).await
     }

@@ -27,6 +27,8 @@ pub const EPOCH: &str = "epoch";
 pub const LOSSLESS_RECOVERY: &str = "lossless-recovery";
 /// Stamped by each purge. See [`crate::replication::given_up`].
 pub const RENOUNCED: &str = "renounced";
+/// It is there once a purge has cut off a failure that may have quoted a row, which etcd's files may keep.
+pub const QUOTED: &str = "quoted";
 /// The [`NodeId`] and the address of each node that was ordered to retire, and whose disk may still have rows (`control::erasure`).
 pub const UNERASED: &str = "unerased/";
 /// Stamped by each retirement, so that two cannot each count on the other's node staying.

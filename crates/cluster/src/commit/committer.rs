@@ -89,17 +89,19 @@ impl Committer {
     /// See [`crate::Cluster::shorten_failures`].
     pub async fn shorten_failures(&self, shorten: fn(&str) -> &str) -> Result<bool> {
         let view = self.catalog.refresh().await?;
-        let mut may_have_quoted = false;
         for (key, write) in &view.state.writes {
             if let WriteState::Failed(reason) = &write.record.state
                 && shorten(reason) != reason
             {
-                may_have_quoted |= write.record.may_quote_a_row;
                 let record = WriteRecord { state: WriteState::Failed(shorten(reason).into()), ..write.record.clone() };
-                self.catalog.transact(&Transaction::default().expect(key, write.stamp).put(key, &record)).await?;
+                let cut = Transaction::default().expect(key, write.stamp).put(key, &record);
+                self.catalog
+                    .transact(&if record.may_quote_a_row { cut.put(record::QUOTED, &true) } else { cut })
+                    .await?;
             }
         }
-        Ok(self.catalog.backend.erase_old_values().await? || !may_have_quoted)
+        let noted = self.catalog.transact(&Transaction::default().read(Read::Key, record::QUOTED)).await?;
+        Ok(self.catalog.backend.erase_old_values().await? || noted.get::<bool>(record::QUOTED)?.is_none())
     }
 
     /// See [`crate::Cluster::forget_writes`].

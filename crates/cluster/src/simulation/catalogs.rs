@@ -218,6 +218,9 @@ async fn a_failure_that_may_quote_a_row_is_not_said_to_have_left_the_files_of_et
         let key = format!("{}{is_erased}", record::WRITES);
         node.catalog.transact(&Transaction::default().set(&key, Some(stored))).await.unwrap();
         assert_eq!(node.committer.shorten_failures(|reason| &reason[..9]).await, Ok(is_erased));
+        node.catalog.transact(&Transaction::default().set(&key, None)).await.unwrap();
+        let later = world.serving(1).unwrap().committer.shorten_failures(|reason| &reason[..9]).await;
+        assert_eq!(later, Ok(is_erased), "a later purge");
     }
 }
 

@@ -139,7 +139,7 @@ async fn begin_second_half(call: &Call, purged: &[PinnedTable]) -> Result<Second
     let shortened = call.dataflow.cluster.shorten_failures(Error::before_any_value).await;
     let are_failures_erased = shortened.map_err(from_cluster)?;
     if !are_failures_erased {
-        // No later purge can tell, and this one may have no client, or another error for it.
+        // This purge may have no client, or another error for it.
         tracing::warn!("{}", failures_stay().message);
     }
     Ok(SecondHalf { captures: captures_from_before(&afresh(call).transaction, purged).await?, are_failures_erased })
@@ -205,8 +205,8 @@ fn in_doubt(error: &Error) -> Error {
 fn failures_stay() -> Error {
     let message = "values that version 0.2 quoted in the failures of captures may stay in the files of etcd";
     Error::new(Code::PURGED_IN_PART, message).with_hint(
-        "All else is purged, and no query shows those values. Another PURGE neither removes them nor says this again: \
-         see \"Erasing a customer\" in docs/sql.md.",
+        "All else is purged, and no query shows those values. Every PURGE of this cluster says so. A new cluster \
+         that is restored from a backup does not have them.",
     )
 }
 
