@@ -27,7 +27,7 @@ A statement names the address, and an administrator of the database need not be 
 Four more ways out were closed. The catalog's `uri` property is ignored. A prefix that leaves `/v1/` is refused. The request for a token has a streamed body, which the
 client cannot repeat after a 307. And errors have only the status: AWS's refusal of a signature quotes the session token, and the JSON decoder's errors quote the file.
 
-**What stays.** `object_store` cannot be told not to follow redirects. It drops `Authorization` when the host or port changes, but not `x-amz-security-token`. So a listed catalog
+**What stayed until 0.7**, which [has a client of its own](redirects.md). `object_store` cannot be told not to follow redirects. It drops `Authorization` when the host or port changes, but not `x-amz-security-token`. So a listed catalog
 that redirects passes that token on, which is of no use without the secret key.
 
 ## Tokens that expire

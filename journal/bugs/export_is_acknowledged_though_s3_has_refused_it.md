@@ -1,6 +1,6 @@
 # COPY … TO says `COPY 400000`, though S3 has answered that it could not put the file together
 
-State: open
+State: mended
 Class: lost
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,10 @@ joins those two documented facts.
 
 **Cause.** crates/lake/src/files/bucket.rs, `Strict`, checks a listing's body and not this one; `object_store` decodes it without looking at its root.
 
-**Fix.** None yet.
+**Fix.** [The root of every answer is read](../redirects.md#errors-under-200), unless it is an object's content. An `<Error>` gets the status of a refusal.
+Backups and listings go through the same layer.
 
-**Test.** `bugs/long/lost/export_is_acknowledged_though_s3_has_refused_it.py`, which is expected to fail.
+**Test.** `real_stores::an_error_that_comes_with_200_is_no_success` in `session`, at each step of an upload, and `only_a_documents_root_makes_it_a_refusal` in
+`lake`.
+
+**Cost.** None.

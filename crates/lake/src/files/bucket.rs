@@ -330,7 +330,7 @@ struct Strict(HttpClient);
 impl HttpService for Strict {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let refuse = |problem: &str| Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(problem)));
-        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let is_listing = refusal::is_listing(&request);
         let range = request.headers().get("range").and_then(|range| range.to_str().ok()).map(str::to_owned);
         let token = refusal::token_of(&request);
         let response = await_store(self.0.execute(request)).await?;

@@ -6,6 +6,7 @@
 mod bucket;
 mod commits;
 mod local;
+pub(crate) mod network;
 mod odd_keys;
 mod paths;
 mod refusal;

@@ -5,6 +5,8 @@
 //! | Layer | Job |
 //! |---|---|
 //! | [`Patient`] | Waits out a store that is busy or ailing. |
+//! | [`Unmasked`] | Gives a refusal that came with 200 the status of one. |
+//! | [`Redirected`] | Follows a read's redirect, without credentials. |
 //! | [`Checksummed`] | Gives a checksum to a bucket that demands one. |
 //! | [`Regional`] | Follows a bucket to its region. |
 //! | [`Unhurried`] | Gives a large body the time that a slow link takes. |
@@ -19,12 +21,14 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
-    ReqwestConnector,
+    HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
 };
 use object_store::{ClientOptions, HeaderValue};
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use super::network::{self, Redirected};
+use super::refusal::Unmasked;
 
 /// S3 asks its clients to slow down while it scales up, for far longer than the library's ten tries last.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -44,12 +48,13 @@ pub(super) struct Signing {
 
 /// All the layers. A client without `signing` is for no bucket.
 pub(super) fn client(options: &ClientOptions, signing: Option<Signing>) -> object_store::Result<HttpClient> {
-    let usual = ReqwestConnector::default().connect(options)?;
+    let usual = network::client(options)?;
     let mut next = HttpClient::new(Unhurried { usual, options: options.clone(), untimed: OnceLock::new() });
     if let Some(signing) = signing {
         next = HttpClient::new(Regional { next, found: Mutex::new(signing.region.clone()), signing });
         next = HttpClient::new(Checksummed { next, is_demanded: AtomicBool::new(false) });
     }
+    next = HttpClient::new(Unmasked(HttpClient::new(Redirected(next))));
     Ok(HttpClient::new(Patient(next)))
 }
 
@@ -135,7 +140,7 @@ impl HttpService for Regional {
         let is_region =
             |told: &&str| !told.is_empty() && told.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
         match told.filter(is_region) {
-            Some(told) if told != tried && matches!(response.status().as_u16(), 301 | 400) => {
+            Some(told) if told != tried && matches!(response.status().as_u16(), 301 | 307 | 400) => {
                 *self.found.lock() = told.to_owned();
                 self.next.execute(self.signing.moved(request, told).await?).await
             }
@@ -187,7 +192,7 @@ impl HttpService for Unhurried {
         }
         if self.untimed.get().is_none() {
             let options = self.options.clone().with_timeout_disabled();
-            _ = self.untimed.set(ReqwestConnector::default().connect(&options).map_err(failed)?);
+            _ = self.untimed.set(network::client(&options).map_err(failed)?);
         }
         let exchange = async {
             let (head, body) = self.untimed.get().expect("it was just set").execute(request).await?.into_parts();

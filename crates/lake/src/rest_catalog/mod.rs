@@ -21,7 +21,7 @@ use exact::{Code, Error, Result};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use language::CatalogTable;
-use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, ReqwestConnector};
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpRequestBody};
 use object_store::{ClientOptions, HeaderValue};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use scheduler::await_store;
@@ -30,6 +30,7 @@ use serde::de::DeserializeOwned;
 use url::Url;
 
 use self::sign_in::{SignIn, Tokens};
+use crate::files::network::{self, Redirected};
 use crate::files::{NO_SUCH_FILE, Stores};
 
 /// For all the requests of one question.
@@ -190,7 +191,7 @@ impl Catalogs {
             return Ok(client);
         }
         let options = ClientOptions::new().with_allow_http(true).with_timeout_disabled();
-        let client = ReqwestConnector::default().connect(&options).map_err(failure)?;
+        let client = HttpClient::new(Redirected(network::client(&options).map_err(failure)?));
         Ok(self.client.get_or_init(|| client))
     }
 

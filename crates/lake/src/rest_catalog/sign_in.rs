@@ -11,9 +11,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
+use object_store::HeaderValue;
 use object_store::aws::AwsAuthorizer;
 use object_store::client::HttpRequest;
-use object_store::{HeaderValue, PutPayload};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use url::{Url, form_urlencoded};
@@ -146,8 +146,7 @@ impl OAuthClient {
         *request.method_mut() = "POST".parse().expect("it is a method");
         request.headers_mut().insert("content-type", HeaderValue::from_static("application/x-www-form-urlencoded"));
         request.headers_mut().insert("content-length", form.len().into());
-        // As a stream, which the client cannot send again after a redirect.
-        *request.body_mut() = PutPayload::from(form).into();
+        *request.body_mut() = form.into();
         Ok(request)
     }
 }

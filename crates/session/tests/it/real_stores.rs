@@ -150,3 +150,41 @@ async fn an_upload_that_is_cancelled_is_aborted() {
     assert!(tokio::join!(client.try_run(LARGE), cancel).0.is_err());
     await_abort(&mut requests).await;
 }
+
+#[tokio::test]
+async fn an_error_that_comes_with_200_is_no_success() {
+    let refuses = |step: &'static str| {
+        move |seen: &Seen| {
+            let error = "<Error><Code>InvalidPart</Code><UploadId>7</UploadId><ETag>0</ETag></Error>";
+            std::future::ready(seen.line.starts_with(step).then(|| ([("etag", "0")], error).into_response())).boxed()
+        }
+    };
+    for (step, statement) in [("PUT", SMALL), ("POST uploads", LARGE), ("PUT", LARGE), ("POST uploadId", LARGE)] {
+        let (_node, mut client, mut requests) = start(ClientOptions::new(), refuses(step)).await;
+        assert!(client.try_run(statement).await.unwrap_err().message.contains("InvalidPart"), "{step}");
+        if step == "POST uploadId" {
+            await_abort(&mut requests).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_redirect_gets_no_credentials_and_no_write() {
+    let (tell, mut heard) = unbounded_channel();
+    let elsewhere = move |request: Request| async move {
+        _ = tell.send(format!("{} {:?}", request.method(), request.headers()));
+        [("etag", "0")]
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let location = format!("http://{}/lake/a", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(elsewhere)).into_future());
+    let redirect = move |_: &Seen| {
+        std::future::ready(Some((StatusCode::SEE_OTHER, [("location", location.clone())]).into_response())).boxed()
+    };
+    let (_node, mut client, _) = start(ClientOptions::new(), redirect).await;
+    assert!(client.try_run(SMALL).await.is_err());
+    assert!(heard.is_empty());
+    _ = client.try_run("CREATE TABLE t (a text); COPY t FROM 's3://lake/a'").await;
+    let heard = Vec::from_iter(std::iter::from_fn(|| heard.try_recv().ok())).join("\n");
+    assert!(heard.contains("HEAD") && !heard.contains("authorization") && !heard.contains("x-amz"), "{heard}");
+}
