@@ -1,6 +1,6 @@
 # A sound Parquet file of 100 kB takes a node of 512 MiB to 1.6 GiB or more, after its statement has already been failed with 53200
 
-State: open
+State: mended
 Class: crash
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,9 @@ COPY, and the node grows to several times its limit. With lists of 20,000 it pas
 **Cause.** crates/lake/src/parquet_file/mod.rs, `fetch`, sizes a batch by the pages' `uncompressed_size`, which dictionaries and runs make tiny, so all 16,000
 lists are one batch. `Decoder::decode` cannot be stopped within a batch, and its vectors go on doubling.
 
-**Fix.** None yet.
+**Fix.** A batch is [sized by what its largest rows decode to](../foreign-files-and-libraries.md#a-batchs-size), which the pages tell. A row of over 256 MiB
+gets `53400`.
 
-**Test.** `bugs/long/crash/parquet_lists_take_a_node_far_past_its_memory.py`, which is expected to fail.
+**Test.** `parquet_file::batches::tests` in `lake`, and `bugs/checks/parquet_lists_take_a_node_far_past_its_memory.py`.
+
+**Cost.** The pages of lists, and the dictionaries of texts, are unpacked twice.

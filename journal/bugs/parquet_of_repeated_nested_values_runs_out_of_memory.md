@@ -1,6 +1,6 @@
 # A Parquet file of 220 kB, with 16,000 structs of 400 flags, cannot be loaded or queried on a node of 512 MiB: 53200
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,9 @@ Found by: a tester of 0.6 (a model)
 **Cause.** crates/lake/src/parquet_file/mod.rs, `fetch`, sizes a batch by the pages' `uncompressed_size`, and not by what they decode to.
 crates/exact/src/vector/foreign_nested.rs, `json`, then holds a string for every field of all 16,000 rows at once.
 
-**Fix.** None yet.
+**Fix.** A batch is [sized by what its largest rows decode to](../foreign-files-and-libraries.md#a-batchs-size), which the pages tell. A row of over 256 MiB
+gets `53400`.
 
-**Test.** `bugs/long/refused/parquet_of_repeated_nested_values_runs_out_of_memory.py`, which is expected to fail.
+**Test.** `parquet_file::batches::tests` in `lake`, and `bugs/checks/parquet_of_repeated_nested_values_runs_out_of_memory.py`.
+
+**Cost.** The pages of lists, and the dictionaries of texts, are unpacked twice.

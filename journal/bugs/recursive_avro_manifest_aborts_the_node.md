@@ -1,6 +1,6 @@
 # An Iceberg manifest, or a list of manifests, of 300 kB whose Avro record holds itself aborts the node that reads it
 
-State: open
+State: mended
 Class: crash
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,9 @@ Found by: a tester of 0.6 (a model)
 **Cause.** crates/lake/src/formats/iceberg/avro.rs, `open`, and `ManifestList::parse_with_version` in manifests.rs decode by the file's own schema, which may be
 recursive.
 
-**Fix.** None yet.
+**Fix.** [The values are passed over first](../foreign-files-and-libraries.md#avro), within bounds on their depth and their number, in manifests and in their
+lists.
 
-**Test.** `bugs/long/crash/recursive_avro_manifest_aborts_the_node.py`, which is expected to fail.
+**Test.** `avro_bounds::tests` in `lake`, and `bugs/mended/recursive_avro_manifest_aborts_the_node.py`.
+
+**Cost.** A manifest is unpacked twice.

@@ -3,12 +3,15 @@
 //! Its values come as its writer meant them, and all of them come or there is an error. An error that is not the store's does
 //! not name the file, which is left to the caller.
 
+mod batches;
 mod bounds;
 mod conventions;
 mod int96;
 mod pages;
 mod pandas;
 mod ranges;
+mod schema;
+pub(crate) mod thrift;
 
 use std::sync::Arc;
 
@@ -30,8 +33,6 @@ use self::pandas::RangeIndex;
 use self::ranges::Ranges;
 use crate::files::Content;
 
-const BATCH_BYTES: u64 = 1 << 20;
-const MAX_BATCH_ROWS: u64 = 16 << 10;
 /// A row group is fetched whole.
 const MAX_ROW_GROUP_BYTES: u64 = 512 << 20;
 
@@ -141,10 +142,14 @@ impl ParquetFile {
 
     /// The sum of some size over these fields of a row group.
     pub(crate) fn bytes_of(&self, group: usize, fields: &[usize], size: fn(&ColumnChunkMetaData) -> i64) -> u64 {
+        self.leaves_of(group, fields).fold(0, |sum: u64, leaf| sum.saturating_add(size(leaf).max(0) as u64))
+    }
+
+    fn leaves_of(&self, group: usize, fields: &[usize]) -> impl Iterator<Item = &ColumnChunkMetaData> {
         let is_read =
             |leaf: usize| fields.binary_search(&self.footer.parquet_schema().get_column_root_idx(leaf)).is_ok();
-        let read = self.row_groups()[group].columns().iter().enumerate().filter(|(leaf, _)| is_read(*leaf));
-        read.fold(0, |sum: u64, (_, column)| sum.saturating_add(size(column).max(0) as u64))
+        let read = self.row_groups()[group].columns().iter().enumerate().filter(move |(leaf, _)| is_read(*leaf));
+        read.map(|(_, leaf)| leaf)
     }
 
     /// Whole columns for another reader, whose pages have been checked as they are for ours.
@@ -161,16 +166,16 @@ impl ParquetFile {
             return Err(Error::new(Code::LIMIT_EXCEEDED, message).with_hint("Write it with smaller row groups."));
         }
         let rows = self.row_groups()[group].num_rows() as u64;
-        let row_bytes = self.bytes_of(group, &fields, ColumnChunkMetaData::uncompressed_size) / rows.max(1);
         let fetching = async {
             if rows == 0 {
                 return Ok(None);
             }
-            let ranges = self.ranges.of(&self.row_groups()[group..=group]);
+            let mut ranges = self.ranges.of(&self.row_groups()[group..=group]);
+            let leaves = ranges.hold(self.leaves_of(group, &fields).collect()).await?;
             let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(ranges, self.footer.clone())
                 .with_row_groups(vec![group])
                 .with_projection(ProjectionMask::roots(self.footer.parquet_schema(), fields.iter().copied()))
-                .with_batch_size((BATCH_BYTES / row_bytes.max(1)).clamp(1, MAX_BATCH_ROWS) as usize);
+                .with_batch_size(batches::rows_at_once(&leaves, rows)?);
             builder.build()?.next_row_group().await
         };
         Ok(Decoder { reader: contain(fetching).await?, file: self, fields, indexes, next_row, rows_left: rows })

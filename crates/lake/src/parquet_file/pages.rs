@@ -1,25 +1,24 @@
 //! Checking the headers of a Parquet column's pages.
 //!
 //! The reader allocates and fills as much as a header says, in one step that nothing can stop, and no checksum covers
-//! a header. The library does not show headers before it acts on them, so they are read here: each is a struct in
-//! Thrift's compact encoding.
+//! a header. The library does not show headers before it acts on them, so they are read here.
+
+use super::thrift::{self, Held};
 
 /// A page that claims less does no harm, so a writer whose footer is merely inexact is not held to it.
 const HARMLESS_BYTES: i64 = 16 << 20;
-/// A header holds a page's header, which holds statistics.
-const MAX_DEPTH: usize = 4;
 
 // Fields, by their numbers from the outermost struct in.
-const UNCOMPRESSED_BYTES: &[i64] = &[2];
-const COMPRESSED_BYTES: &[i64] = &[3];
-const DICTIONARY_VALUES: &[i64] = &[7, 1];
+const UNCOMPRESSED_BYTES: &[i16] = &[2];
+const COMPRESSED_BYTES: &[i16] = &[3];
+const DICTIONARY_VALUES: &[i16] = &[7, 1];
 
 /// Whether every page could be what its header says, in a column that the footer gives so many bytes when uncompressed.
 pub(super) fn are_plausible(mut column: &[u8], uncompressed_bytes: i64) -> bool {
     while !column.is_empty() {
         let mut header = Header::default();
         // What cannot be read here is either padding, or will be refused by the reader.
-        let Some(()) = header.read(&mut column, &mut vec![]) else { return true };
+        let Some(()) = thrift::walk(&mut column, &mut |path, held| header.note(path, held)) else { return true };
         // Each value takes a byte at least, but for the two booleans.
         let fits = header.dictionary_values <= header.uncompressed_bytes.max(2);
         if !fits || header.uncompressed_bytes > uncompressed_bytes.max(HARMLESS_BYTES) {
@@ -38,53 +37,15 @@ struct Header {
 }
 
 impl Header {
-    /// Reads the struct that `path` leads to.
-    fn read(&mut self, bytes: &mut &[u8], path: &mut Vec<i64>) -> Option<()> {
-        let mut field = 0;
-        loop {
-            let (step, kind) = bytes.split_off_first().map(|byte| (i64::from(byte >> 4), byte & 0xf))?;
-            if kind == 0 {
-                return Some(());
-            }
-            field = if step == 0 { signed(bytes)? } else { field.checked_add(step)? };
-            path.push(field);
-            match kind {
-                // A boolean is all in its kind.
-                1 | 2 => {}
-                // Integers.
-                4..=6 => match (&path[..], signed(bytes)?) {
-                    (UNCOMPRESSED_BYTES, number) => self.uncompressed_bytes = number,
-                    (COMPRESSED_BYTES, number) => self.compressed_bytes = number,
-                    (DICTIONARY_VALUES, number) => self.dictionary_values = number,
-                    _ => {}
-                },
-                // A string of bytes.
-                8 => {
-                    let length = unsigned(bytes)?;
-                    bytes.split_off(..usize::try_from(length).ok()?)?;
-                }
-                12 if path.len() < MAX_DEPTH => self.read(bytes, path)?,
-                _ => return None,
-            }
-            path.pop();
+    fn note(&mut self, path: &[i16], held: Held) -> Option<()> {
+        match (path, held) {
+            (UNCOMPRESSED_BYTES, Held::Integer(number)) => self.uncompressed_bytes = number,
+            (COMPRESSED_BYTES, Held::Integer(number)) => self.compressed_bytes = number,
+            (DICTIONARY_VALUES, Held::Integer(number)) => self.dictionary_values = number,
+            _ => {}
         }
+        Some(())
     }
-}
-
-fn unsigned(bytes: &mut &[u8]) -> Option<u64> {
-    let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = bytes.split_off_first()?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte & 0x80 == 0 {
-            return Some(number);
-        }
-    }
-    None
-}
-
-fn signed(bytes: &mut &[u8]) -> Option<i64> {
-    unsigned(bytes).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
 }
 
 #[cfg(test)]

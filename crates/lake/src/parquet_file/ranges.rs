@@ -12,16 +12,19 @@ use futures::future::BoxFuture;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::async_reader::AsyncFileReader;
 use parquet::errors::{ParquetError, Result as ParquetResult};
-use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{
+    ColumnChunkMetaData, FileMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
+};
 use parquet::schema::types::TypePtr;
 
 use super::conventions::{is_int96, leaves};
-use super::{MAX_ROW_GROUP_BYTES, pages};
+use super::{MAX_ROW_GROUP_BYTES, pages, schema};
 use crate::files::Content;
 use crate::nested::{parts_of, with_types};
 
 /// So much of a file's end is read at first. It mostly holds the footer, which saves a request.
-const FOOTER_GUESS_BYTES: usize = 16 << 10;
+const FOOTER_GUESS_BYTES: u64 = 16 << 10;
 
 /// A Parquet file, read a range at a time.
 pub(super) struct Ranges {
@@ -29,20 +32,45 @@ pub(super) struct Ranges {
     bytes: u64,
     /// For the range of each column of a row group, its size when uncompressed.
     columns: HashMap<Range<u64>, i64>,
+    held: HashMap<Range<u64>, Bytes>,
 }
 
 impl Ranges {
     pub fn new(content: Arc<dyn Content>, bytes: u64) -> Ranges {
-        Ranges { content, bytes, columns: HashMap::new() }
+        Ranges { content, bytes, columns: HashMap::new(), held: HashMap::new() }
     }
 
     /// The same file, for reading these row groups.
     pub fn of(&self, groups: &[RowGroupMetaData]) -> Ranges {
-        let columns = groups.iter().flat_map(|group| group.columns()).map(|column| {
-            let (start, bytes) = column.byte_range();
-            (start..start.saturating_add(bytes), column.uncompressed_size())
-        });
-        Ranges { content: self.content.clone(), bytes: self.bytes, columns: columns.collect() }
+        let columns = groups.iter().flat_map(|group| group.columns());
+        let columns = columns.map(|column| (range_of(column), column.uncompressed_size())).collect();
+        Ranges { columns, ..Ranges::new(self.content.clone(), self.bytes) }
+    }
+
+    /// Fetches these columns, and keeps them for the library.
+    pub async fn hold<'a>(
+        &mut self,
+        columns: Vec<&'a ColumnChunkMetaData>,
+    ) -> ParquetResult<Vec<(&'a ColumnChunkMetaData, Bytes)>> {
+        let ranges = Vec::from_iter(columns.iter().map(|column| range_of(column)));
+        let read = self.get_byte_ranges(ranges.clone()).await?;
+        self.held = ranges.into_iter().zip(read.clone()).collect();
+        Ok(columns.into_iter().zip(read).collect())
+    }
+
+    /// The footer's own bytes, which the file's last eight measure.
+    async fn encoded_footer(&mut self) -> ParquetResult<Bytes> {
+        let too_short = || ParquetError::EOF("it is shorter than its footer".into());
+        let end = self.get_bytes(self.bytes.saturating_sub(FOOTER_GUESS_BYTES)..self.bytes).await?;
+        let (before, tail) = end.split_last_chunk::<FOOTER_SIZE>().ok_or_else(too_short)?;
+        let tail = FooterTail::try_new(tail)?;
+        if tail.is_encrypted_footer() {
+            return Err(ParquetError::General("its footer is encrypted".into()));
+        } else if let Some(start) = before.len().checked_sub(tail.metadata_length()) {
+            return Ok(end.slice(start..before.len()));
+        }
+        let last = self.bytes - FOOTER_SIZE as u64;
+        self.get_bytes(last.checked_sub(tail.metadata_length() as u64).ok_or_else(too_short)?..last).await
     }
 
     pub async fn footer(&mut self) -> ParquetResult<ArrowReaderMetadata> {
@@ -60,6 +88,11 @@ impl Ranges {
         }
         ArrowReaderMetadata::try_new(noted.metadata().clone(), ArrowReaderOptions::new().with_schema(Arc::new(schema)))
     }
+}
+
+fn range_of(column: &ColumnChunkMetaData) -> Range<u64> {
+    let (start, bytes) = column.byte_range();
+    start..start.saturating_add(bytes)
 }
 
 /// Some writers leave the file's count of rows at 0, and the library then reads none. Those of the row groups hold.
@@ -103,6 +136,9 @@ impl AsyncFileReader for Ranges {
 
     fn get_byte_ranges(&mut self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, ParquetResult<Vec<Bytes>>> {
         async move {
+            if let Some(held) = ranges.iter().map(|range| self.held.get(range).cloned()).collect() {
+                return Ok(held);
+            }
             // The file itself gives the ranges, and what they ask for is allocated.
             let asked =
                 ranges.iter().fold(0, |sum: u64, range| sum.saturating_add(range.end.wrapping_sub(range.start)));
@@ -126,11 +162,11 @@ impl AsyncFileReader for Ranges {
         &'a mut self,
         _: Option<&'a ArrowReaderOptions>,
     ) -> BoxFuture<'a, ParquetResult<Arc<ParquetMetaData>>> {
-        let bytes = self.bytes;
-        ParquetMetaDataReader::new()
-            .with_prefetch_hint(Some(FOOTER_GUESS_BYTES))
-            .load_and_finish(self, bytes)
-            .map(|metadata| metadata.map(with_true_total).map(Arc::new))
-            .boxed()
+        async move {
+            let footer = self.encoded_footer().await?;
+            schema::check(&footer).map_err(|cause| ParquetError::External(cause.into()))?;
+            Ok(Arc::new(with_true_total(ParquetMetaDataReader::decode_metadata(&footer)?)))
+        }
+        .boxed()
     }
 }

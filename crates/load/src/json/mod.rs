@@ -24,6 +24,9 @@ use crate::loader::{Loader, MAX_CORES};
 use crate::paths::with_folder_values;
 use crate::target::Target;
 
+/// What a batch may take, beside the values that its objects give.
+const DEFAULTS_BYTES_MAX: usize = 16 << 20;
+
 /// The rows in the bytes of a file with these paths, or of a client. They are parsed on several cores and given in order.
 pub(crate) fn read(
     loader: &Loader,
@@ -42,6 +45,8 @@ pub(crate) fn read(
         let (shared, cores) = (target.clone(), node.cores.min(MAX_CORES));
         let (in_folders, place) = (paths.clone(), target.clone());
         let chunks = chunks(bytes, &options).await?.map_err(move |error| place.refusal(error, "the data"));
+        let rows_max = rows_at_once(&target);
+        let chunks = chunks.map_ok(move |chunk| stream::iter(chunk.split(rows_max)).map(Ok::<_, Error>)).try_flatten();
         let parsed = chunks.map(move |chunk| {
             let (target, null) = (shared.clone(), options.null.clone());
             node.pools.of(Priority::Bulk).spawn(async move { rows(&chunk?, null.as_deref(), &target) })
@@ -75,6 +80,12 @@ pub(crate) fn read(
         Ok(watched.boxed())
     };
     opening.try_flatten_stream().boxed()
+}
+
+/// An object of a few bytes has a value in every column, if only the default.
+fn rows_at_once(target: &Target) -> usize {
+    let row_bytes: usize = target.given().map(|column| column.default.size_bytes()).sum();
+    (DEFAULTS_BYTES_MAX / row_bytes.max(1)).max(1)
 }
 
 /// The rows of some objects, and for each supplied column whether one of them has it.

@@ -33,6 +33,11 @@ impl Chunk {
         self.objects.len()
     }
 
+    /// The same objects, at most so many in each chunk.
+    pub fn split(self, most: usize) -> Vec<Chunk> {
+        self.objects.chunks(most).map(|some| Chunk { bytes: self.bytes.clone(), objects: some.to_vec() }).collect()
+    }
+
     pub fn line(&self, object: usize) -> u64 {
         self.objects.get(object).map_or(1, |(_, line)| *line)
     }

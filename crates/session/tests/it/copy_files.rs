@@ -324,3 +324,20 @@ async fn each_of_a_generators_parts_is_made_once() {
     assert_eq!(client.run("COPY t FROM 'tens://parts:100'").await, "COPY 1000");
     assert_eq!(client.run(TOTALS).await, "1000|499500|1300.0|3");
 }
+
+#[tokio::test]
+async fn a_parquet_column_can_be_nested_only_so_deep() {
+    let node = Node::start().await;
+    let mut client = node.client();
+    client.run("CREATE TABLE t (v jsonb)").await;
+    for (depth, outcome) in [(256, "COPY 0"), (257, "54001"), (1_000_000, "54001")] {
+        let count = [0, 7, 14].map(|shift| ((depth + 2) >> shift) as u8 & 127 | u8::from(shift < 14) << 7);
+        let (root, group, leaf) =
+            (b"\x48\x01r\x15\x02\0", b"\x35\x02\x18\x01v\x15\x02\0", b"\x15\x02\x25\x02\x18\x01v\0");
+        let footer = [&b"\x15\x02\x19\xfc"[..], &count, root, &group.repeat(depth), leaf, b"\x16\0\x19\x0c\0"].concat();
+        let file = node.import("deep.parquet");
+        fs::write(&file, [b"PAR1", &footer[..], &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat()).unwrap();
+        let copy = format!("COPY t FROM '{}' (FORMAT parquet)", file.display());
+        assert_eq!(if depth == 256 { client.run(&copy).await } else { client.code(&copy).await }, outcome);
+    }
+}

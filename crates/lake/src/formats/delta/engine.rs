@@ -15,6 +15,7 @@ use delta_kernel::{
     ParquetFooter, ParquetHandler, PredicateRef, StorageHandler,
 };
 use delta_kernel_default_engine::DefaultEngineBuilder;
+use delta_kernel_default_engine::executor::TaskExecutor;
 use delta_kernel_default_engine::executor::tokio::TokioBackgroundExecutor;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -27,6 +28,7 @@ use url::Url;
 
 use super::unknown_types::disguised;
 use crate::files::{File, Stores};
+use crate::parquet_file::ParquetFile;
 use crate::snapshot::Object;
 
 /// The kernel blocks, while this thread reads for it. It never ends, since others go on to use the connections that it opens.
@@ -34,14 +36,15 @@ static READING: LazyLock<Arc<TokioBackgroundExecutor>> = LazyLock::new(Arc::defa
 
 /// For the table at `root`, whose log has just these files.
 pub(super) fn over(stores: Arc<Stores>, root: &Url, log: Vec<File>) -> impl Engine + use<> {
-    let store = LogStore { stores, bucket: root.host_str().map(str::to_owned), log };
-    let engine = DefaultEngineBuilder::new(Arc::new(store)).with_task_executor(READING.clone()).build();
-    Confined { engine: Arc::new(engine), root: root.clone() }
+    let store = Arc::new(LogStore { stores, bucket: root.host_str().map(str::to_owned), log });
+    let engine = DefaultEngineBuilder::new(store.clone()).with_task_executor(READING.clone()).build();
+    Confined { engine: Arc::new(engine), store, root: root.clone() }
 }
 
 #[derive(Clone)]
 struct Confined {
     engine: Arc<dyn Engine>,
+    store: Arc<LogStore>,
     root: Url,
 }
 
@@ -51,6 +54,13 @@ impl Confined {
             true => Ok(()),
             false => Err(KernelError::unsupported("its log has a part, or a deletion vector, in another store")),
         }
+    }
+
+    /// The kernel decodes a checkpoint's footer by itself, so that is first read as any Parquet file's is.
+    fn admit_parquet(&self, url: &Url) -> KernelResult<()> {
+        self.admit(url)?;
+        let (store, key) = (self.store.clone(), Key::from_url_path(url.path())?);
+        Ok(READING.block_on(async move { store.parquet(&key).await.map(drop) })?)
     }
 }
 
@@ -139,12 +149,12 @@ impl ParquetHandler for Confined {
         schema: SchemaRef,
         predicate: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
-        files.iter().try_for_each(|file| self.admit(&file.location))?;
+        files.iter().try_for_each(|file| self.admit_parquet(&file.location))?;
         self.engine.parquet_handler().read_parquet_files(files, schema, predicate).map(disguised)
     }
 
     fn read_parquet_footer(&self, file: &FileMeta) -> KernelResult<ParquetFooter> {
-        self.admit(&file.location).and_then(|()| self.engine.parquet_handler().read_parquet_footer(file))
+        self.admit_parquet(&file.location).and_then(|()| self.engine.parquet_handler().read_parquet_footer(file))
     }
 
     fn write_parquet_file(&self, _: Url, _: KernelResultIteratorStatic<Box<dyn EngineData>>) -> KernelResult<FileSize> {
@@ -180,6 +190,12 @@ impl LogStore {
             Err(_) => self.stores.find(self.bucket.as_deref(), key.as_ref()).await.map_err(failure),
         }
     }
+
+    async fn parquet(&self, key: &Key) -> StoreResult<(Object, Arc<ParquetFile>)> {
+        let object = Object { bucket: self.bucket.clone(), file: self.find(key).await? };
+        let parquet = object.open(&self.stores).await.map_err(failure)?;
+        Ok((object, parquet))
+    }
 }
 
 #[async_trait]
@@ -198,8 +214,7 @@ impl ObjectStore for LogStore {
 
     /// Only the columns of a checkpoint are read so.
     async fn get_ranges(&self, key: &Key, ranges: &[Range<u64>]) -> StoreResult<Vec<Bytes>> {
-        let object = Object { bucket: self.bucket.clone(), file: self.find(key).await? };
-        let parquet = object.open(&self.stores).await.map_err(failure)?;
+        let (object, parquet) = self.parquet(key).await?;
         parquet.checked(ranges.to_vec()).await.map_err(|error| failure(object.blame(error)))
     }
 

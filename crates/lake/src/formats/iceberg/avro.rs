@@ -7,14 +7,16 @@ use std::collections::HashMap;
 use std::io::Read;
 
 use apache_avro::types::Value as Avro;
-use apache_avro::{Reader, Schema, from_avro_datum, to_avro_datum};
+use apache_avro::{Codec, Reader, Schema, from_avro_datum, to_avro_datum};
 use exact::Result;
 use serde_json::{Value as Json, json};
 
+use super::avro_bounds;
 use crate::parquet_file::malformed;
 
 const MAGIC: &[u8] = b"Obj\x01";
 const SCHEMA_KEY: &str = "avro.schema";
+const CODEC_KEY: &str = "avro.codec";
 /// The field id of an entry's `partition`.
 const PARTITION_ID: i64 = 102;
 
@@ -33,21 +35,34 @@ pub(super) fn partition_field(id: i64) -> String {
 
 impl AvroFile<'_> {
     pub fn open(bytes: &[u8]) -> Result<AvroFile<'_>> {
-        let mut rest = bytes.strip_prefix(MAGIC).ok_or_else(|| malformed("it is not Avro"))?;
-        let of_header = Schema::map(Schema::Bytes);
-        let Avro::Map(mut header) = from_avro_datum(&of_header, &mut rest, None).map_err(malformed)? else {
-            unreachable!("it is read as a map")
-        };
-        let Some(Avro::Bytes(schema)) = header.get_mut(SCHEMA_KEY) else { return Err(malformed("it has no schema")) };
-        let written = serde_json::from_slice(schema).map_err(malformed)?;
-        *schema = Names::default().plain(&written, false).to_string().into_bytes();
-        let header = [MAGIC, &to_avro_datum(&of_header, Avro::Map(header)).map_err(malformed)?].concat();
+        let (header, rest) = checked(bytes)?;
         let reader = Reader::new(std::io::Cursor::new(header).chain(rest)).map_err(malformed)?;
         Ok(AvroFile {
             notes: reader.user_metadata().clone(),
             records: Box::new(reader.map(|it| it.map_err(malformed))),
         })
     }
+}
+
+/// A file's header with its plain schema, and the rest of the file, which is known to do the library no harm.
+pub(super) fn checked(bytes: &[u8]) -> Result<(Vec<u8>, &[u8])> {
+    let mut rest = bytes.strip_prefix(MAGIC).ok_or_else(|| malformed("it is not Avro"))?;
+    let of_header = Schema::map(Schema::Bytes);
+    avro_bounds::check_value(&of_header, rest)?;
+    let Avro::Map(mut header) = from_avro_datum(&of_header, &mut rest, None).map_err(malformed)? else {
+        unreachable!("it is read as a map")
+    };
+    let codec = match header.get(CODEC_KEY) {
+        Some(Avro::Bytes(name)) => {
+            String::from_utf8_lossy(name).parse().map_err(|_| malformed("its codec is unknown"))?
+        }
+        _ => Codec::Null,
+    };
+    let Some(Avro::Bytes(schema)) = header.get_mut(SCHEMA_KEY) else { return Err(malformed("it has no schema")) };
+    let plain = Names::default().plain(&serde_json::from_slice(schema).map_err(malformed)?, false);
+    avro_bounds::check_blocks(&Schema::parse(&plain).map_err(malformed)?, codec, rest)?;
+    *schema = plain.to_string().into_bytes();
+    Ok(([MAGIC, &to_avro_datum(&of_header, Avro::Map(header)).map_err(malformed)?].concat(), rest))
 }
 
 /// The names that types are given. Writers may define one twice.

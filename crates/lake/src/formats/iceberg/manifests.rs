@@ -11,7 +11,7 @@ use itertools::Itertools;
 use roaring::RoaringTreemap;
 use serde::Deserialize;
 
-use super::avro::{AvroFile, by_id, field, number, partition_field, text};
+use super::avro::{AvroFile, by_id, checked, field, number, partition_field, text};
 use super::values::{partition_value, value};
 use super::{decoded, take_unknown_columns};
 use crate::columns::{Columns, LakeColumn};
@@ -47,8 +47,12 @@ pub(super) async fn files(
 ) -> Result<Vec<Listed>> {
     let Some(snapshot) = metadata.current_snapshot() else { return Ok(vec![]) };
     let object = object_at(location, snapshot.manifest_list(), 0)?.as_it_is(stores).await?;
-    let list =
-        decoded(stores, &object, |bytes| ManifestList::parse_with_version(bytes, metadata.format_version())).await?;
+    let decode = |bytes: &[u8]| {
+        let (header, rest) = checked(bytes).map_err(|error| error.message)?;
+        ManifestList::parse_with_version(&[&header, rest].concat(), metadata.format_version())
+            .map_err(|it| it.to_string())
+    };
+    let list = decoded(stores, &object, decode).await?;
     location.check_file_count(list.entries().iter().map(counted_in).sum())?;
     let reading = list.entries().iter().map(|manifest| files_in(stores, location, manifest, columns));
     let files = Vec::from_iter(several_at_once(reading.collect()).await?.into_iter().flatten());

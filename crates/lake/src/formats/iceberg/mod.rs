@@ -4,6 +4,7 @@
 //! refused until it has been compacted.
 
 mod avro;
+mod avro_bounds;
 mod current;
 mod manifests;
 mod values;
