@@ -53,7 +53,9 @@ fn range(rng: &mut StdRng, ty: Type) -> Value {
 }
 
 fn json(rng: &mut StdRng, depth: u32) -> String {
-    let string = |rng: &mut StdRng| Value::Text((*KEYS.choose(rng).unwrap()).into()).to_json(Type::Text).unwrap();
+    let string = |rng: &mut StdRng| {
+        Value::Text((*KEYS.choose(rng).unwrap()).into()).to_json(Type::Text, Default::default()).unwrap()
+    };
     let (count, comma) = (rng.random_range(0..4), *[",", " ,\n "].choose(rng).unwrap());
     match rng.random_range(0..if depth == 0 { 4 } else { 10 }) {
         0 => (*["null", "true", "false"].choose(rng).unwrap()).into(),

@@ -251,7 +251,7 @@ fn binary_and_json() {
         .flat_map(|(ty, texts)| texts.split('|').flat_map(|text| Value::parse(text, *ty)).map(|value| (value, *ty)));
     for (value, ty) in random.into_iter().chain(spelled) {
         let sql = format!("({})::{ty}", value.to_sql(ty));
-        let json = value.to_json(ty).unwrap();
+        let json = value.to_json(ty, Default::default()).unwrap();
         referee.compare(&format!("SELECT to_json({sql})"), Value::parse(&json, Type::Json), Type::Json);
         referee.compare(&format!("SELECT to_jsonb({sql})"), Value::parse(&json, Type::Jsonb), Type::Jsonb);
         let send = referee
