@@ -6,10 +6,10 @@
 //! | is new, or has other values and is tested by others | match it now |
 //! | is only tested by other values, as after an edited bound | pass just one of the old and the new test |
 //!
-//! Under a [first match](crate::first_match), a row whose winner comes before all those is spared.
+//! Under a [first match](crate::first_match), a row whose winner comes before all those is spared, unless it fails in the test of one.
 
 use algebra::build::{conjuncts, is_true, not, same};
-use algebra::{JoinKind, Plan, with_parameters};
+use algebra::{JoinKind, Plan, join_keys, with_parameters};
 use exact::{Column, Columns, Expr, Function, Result, Type, Value};
 use term_executor::Inputs;
 use term_executor::factored::{Glut, Table};
@@ -70,6 +70,18 @@ pub fn spelled(conditions: &[Expr], table: &Table, row: u32) -> Result<Vec<Expr>
     conditions.iter().map(spell).collect()
 }
 
+/// For a join whose `right` side has these columns: conditions that hold of each pair of rows on which its own raise an error, if any can.
+fn failing_pairs(on: &[Expr], right: &Columns) -> Option<Vec<Expr>> {
+    let left = Vec::from_iter(on.iter().flat_map(Expr::columns).filter(|column| !right.contains(column)));
+    let (keys, mut rest): (Vec<_>, Vec<_>) =
+        on.iter().cloned().partition(|condition| join_keys(std::slice::from_ref(condition), &left).1.is_empty());
+    let fallible = rest.split_off(rest.iter().position(Expr::can_fail)?);
+    Some(
+        [keys, rest, vec![Expr::Call { function: Function::Fails, args: vec![Expr::all(fallible)], ty: Type::Bool }]]
+            .concat(),
+    )
+}
+
 /// Rows of a right side, which are looked for by the conditions `on`. With `new`, by what lies [`between`] those and these.
 struct Sought {
     rows: Table,
@@ -113,6 +125,13 @@ impl Pass {
         versions.extend(has_tail.then(|| scene.tail(probe.right, &own)));
         versions.extend(probe.link.is_none().then(|| scene.some_rows(probe.right, View::Before, &valued, &own)));
         let mut sought = vec![Sought { rows: joined(versions, &own), on: on.clone(), new: None }];
+        // The search stops at a row's first partner and takes conditions in any order, where a scan computes every pair.
+        let failing = match failing_pairs(&on, &own) {
+            Some(on) => {
+                self.matching(at, probe, vec![Sought { rows: sought[0].rows.clone(), on, new: None }], scene)?
+            }
+            None => Marks::none(&scene.nodes[self.from]),
+        };
         if !bounded.is_empty() {
             let names = Vec::from_iter(moved.iter().map(|column| (*column, scene.fresh.column(column.ty))));
             let mut rows = scene.some_rows(probe.right, View::Before, &bounded, &own);
@@ -125,7 +144,7 @@ impl Pass {
 
         let mut marks = self.matching(at, probe, sought, scene)?;
         if probe.link.is_none() {
-            return Ok(marks);
+            return Ok(marks.or(&failing));
         }
         if let Some(first) = right.first_match.as_ref().filter(|_| marks.count() > 0) {
             let stay = first.ahead_of(probe.right, &[tested, bounded].concat(), scene)?;
@@ -138,7 +157,7 @@ impl Pass {
             marks = marks.or(&self.linked_to(probe, &valued, scene));
             scene.note(Rule::FormerPartners);
         }
-        Ok(marks)
+        Ok(marks.or(&failing))
     }
 
     /// What the steps from this place on read, and the node that `wants` these.
