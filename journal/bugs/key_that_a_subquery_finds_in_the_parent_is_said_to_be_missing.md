@@ -1,6 +1,6 @@
 # A scenario that takes its new key from the parent table gets 23503, "is not present in table", if that row is younger than the capture
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ Found by: a tester of 0.6 (a model)
 **Cause.** the subquery reads today's parent, but `Supposed::linked` in capture/src/ask/constraints.rs gives the pinned version whenever the changed table is
 the capture's own. Only `note_for_constraints` asks whether a subquery reads a table, and only of the table that is changed.
 
-**Fix.** None yet.
+**Fix.** A check reads a linked table in the version that the scenario's subqueries see: today's, or the one that a capture which they read pins.
 
-**Test.** `bugs/open/refused/key_that_a_subquery_finds_in_the_parent_is_said_to_be_missing.py`, which is expected to fail.
+**Test.** `golden/key_between_two_captures.slt`.
+
+**Cost.** None.

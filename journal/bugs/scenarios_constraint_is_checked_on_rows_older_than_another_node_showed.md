@@ -1,6 +1,6 @@
 # After one node has shown a new contract, another still answers a scenario that deletes its plan, where PostgreSQL gives 23503
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ the control the scenario also names `contracts`, and is never answered the old w
 **Cause.** `catch_up` in session/src/resolve.rs asks the catalog only if a name that has been looked up so far is being changed. The other table of a foreign
 key is looked up later, by `Supposed::linked` in capture/src/ask/constraints.rs, in the snapshot that lags.
 
-**Fix.** None yet.
+**Fix.** The tables that foreign keys join to the changed ones are looked up before it is decided whether the snapshot lags, and count as read for their rows.
 
-**Test.** `bugs/long/wrong/scenarios_constraint_is_checked_on_rows_older_than_another_node_showed.py`, which is expected to fail.
+**Test.** The first case of `what_a_scenario_brings_is_not_older_than_another_node_has_shown` in `writes.rs`.
+
+**Cost.** Such a scenario asks the catalog while a linked table is being written.

@@ -1,6 +1,6 @@
 # A scenario that breaks a foreign key gets figures, if the SELECT reads one capture of the child and another of the parent
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ Found by: a tester of 0.6 (a model)
 (capture/src/ask/constraints.rs) takes the other's statement in for neither. `Supposed::rows` then finds it `passed_over`, and assumes that "that capture's
 database has taken both statements in".
 
-**Fix.** None yet.
+**Fix.** The check belongs to the database of the statement that may break the key, which borrows the earlier edits of the other table from the capture that has it (`capture/src/ask/constraints/borrowed.rs`). It leaves a check to another only if that has the statement among its own suspects, and it is an error if none takes it. Binding the other statement to today's table was the first idea, but would have needed a right to that table.
 
-**Test.** `bugs/open/wrong/two_captures_skip_the_foreign_key_between_them.py`, which is expected to fail.
+**Test.** `golden/key_between_two_captures.slt`.
+
+**Cost.** The query of the check that was skipped.

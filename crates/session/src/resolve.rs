@@ -1,7 +1,7 @@
 //! A statement as the binder can take it: each name with its schema, views written out, and all names looked up.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use exact::{Code, Error, Result};
 use language::{
@@ -109,13 +109,29 @@ impl Resolver<'_> {
             && let Some(within) = self.names_within(names).await
         {
             let all = || within.iter().chain([names]);
+            let mut linked = BTreeSet::new();
+            for names in all() {
+                linked.extend(self.linked_tables(names).await?);
+            }
             let is_behind_a_capture = |name: &str| {
-                all().any(|names| names.is_behind_a_capture(name))
+                !linked.contains(name)
+                    && all().any(|names| names.is_behind_a_capture(name))
                     && all().all(|names| !names.scope.stored.contains_key(name))
             };
             return self.transaction.catch_up(false, is_behind_a_capture).await;
         }
         self.transaction.catch_up(true, |_| false).await
+    }
+
+    /// Looks up the tables that foreign keys join to those which a scenario changes. Its checks will read them from the same snapshot.
+    async fn linked_tables(&self, Names { scope, what_if, .. }: &Names) -> Result<Vec<String>> {
+        let changed = what_if.steps().iter().filter_map(|step| scope.stored.get(scope.name_now(&step.table()?.text)));
+        let links = changed.filter_map(|found| found.entry.constraints()).flat_map(|constraints| constraints.links());
+        let mut names = vec![];
+        for link in BTreeMap::from_iter(links.map(|link| (link.id, link))).into_values() {
+            names.extend(self.transaction.linked(link).await?.map(|found| found.entry.table.name.clone()));
+        }
+        Ok(names)
     }
 
     /// Those of the statements in `FROM`, at any depth. Absent if one fails, or if there are many.

@@ -2,10 +2,12 @@
 //!
 //! A capture's are those that its tables had. It also pins the tables that foreign keys join to them, so a key is looked for among the
 //! rows of the same moment. Any other table is checked as it is today, and so is one that a subquery reads, since that sees it so.
+//! Where a key's other table is another capture's, and the scenario changes it, see `borrowed.rs`.
 //!
 //! A violation tells of the rows that a statement picks. So the statements are only noted as they are taken in, and
 //! checked once the user is known to be allowed to ask them. It also tells of the constraint's other columns (`secrets.rs`).
 
+mod borrowed;
 mod secrets;
 
 use std::borrow::Cow;
@@ -24,6 +26,7 @@ use parking_lot::Mutex;
 use statement::{Call, Scope};
 use tables::{CapturedConstraints, Constrained, Constraints, Found, Id, Link, PinnedTable};
 
+use self::borrowed::Borrowed;
 use super::database::Database;
 use super::naming::pinned;
 
@@ -31,6 +34,8 @@ use super::naming::pinned;
 #[derive(Clone)]
 pub(super) struct Suspect {
     step: Arc<Step>,
+    /// In the scenario.
+    place: usize,
     table: Version,
     /// Of the columns of that version.
     touch: Touch,
@@ -38,6 +43,8 @@ pub(super) struct Suspect {
     earlier: (usize, usize),
     /// The tables of the earlier statements that the database has not taken in.
     passed_over: BTreeSet<String>,
+    /// What those statements do, for each such table that a capture has.
+    borrowed: BTreeMap<Id, Borrowed>,
 }
 
 #[derive(Clone)]
@@ -63,11 +70,9 @@ impl<'a> Database<'a> {
         let version = match self.captured_name(&change.table) {
             Some(name) => self.own_tables().find(|own| own.name == name).and_then(|own| self.as_captured(own.id)),
             None => self.tables.stored.get(self.scope.name_now(&change.table)).and_then(|today| {
-                let is_read = |name: String| self.scope.name_now(&name) == today.entry.table.name;
-                let then = self.as_captured(today.entry.id).filter(|_| {
-                    self.own_table(today.entry.id).is_none()
-                        && !steps.iter().flat_map(|step| step.relations()).any(is_read)
-                });
+                let id = today.entry.id;
+                let then =
+                    self.as_captured(id).filter(|_| self.own_table(id).is_none() && self.read_today(id).is_none());
                 let then = then.and_then(|then| {
                     let (from, to) = (today.entry.constrained(), then.constrained());
                     self.edits_to(&change.table).into_iter().try_for_each(|it| carried(it, &from, &to).map(drop))?;
@@ -81,7 +86,8 @@ impl<'a> Database<'a> {
         let passed_over = (0..place).filter(|at| taken.binary_search(at).is_err()).filter_map(|at| steps[at].table());
         let passed_over = passed_over.map(|table| table.text.clone()).collect();
         let earlier = (self.scenario.changes.len(), self.other_changes.len());
-        self.suspects.push(Suspect { step: steps[place].clone(), table, touch, earlier, passed_over });
+        let (step, borrowed) = (steps[place].clone(), BTreeMap::new());
+        self.suspects.push(Suspect { step, place, table, touch, earlier, passed_over, borrowed });
     }
 
     pub fn may_break_constraints(&self) -> bool {
@@ -114,6 +120,24 @@ impl<'a> Database<'a> {
 
     fn own_table(&self, id: Id) -> Option<&'a PinnedTable> {
         self.own_tables().find(|own| own.id == id)
+    }
+
+    /// Today's version of a table that is not the capture's own, if a subquery of the scenario reads that.
+    fn read_today(&self, id: Id) -> Option<&'a Found> {
+        let mut read =
+            self.read_by_subqueries.iter().filter_map(|name| self.tables.stored.get(self.scope.name_now(name)));
+        read.find(|found| found.entry.id == id).filter(|_| self.own_table(id).is_none())
+    }
+
+    /// The version of such a table that the scenario's subqueries see, by themselves or through another capture.
+    async fn seen_by_subqueries(&self, id: Id) -> Result<Option<Found>> {
+        let mut read = self.read_by_subqueries.iter().filter_map(|name| self.scope.stored.get(name));
+        match (self.read_today(id), read.find(|capture| pinned(capture).any(|own| own.id == id))) {
+            (None, Some(capture)) if self.own_table(id).is_none() => {
+                self.call.transaction.pinned_by_id(&capture.entry, id).await
+            }
+            (today, _) => Ok(today.cloned()),
+        }
     }
 
     fn as_captured(&self, id: Id) -> Option<Version> {
@@ -155,7 +179,7 @@ pub(super) fn tables_linked_with(scope: &Scope, step: &Step) -> Vec<Id> {
 }
 
 /// The captures that take a name for one of their own tables, each with that table.
-fn captured_as<'a>(scope: &'a Scope, name: &'a str) -> impl Iterator<Item = (&'a Found, Id)> {
+fn captured_as<'a>(scope: &'a Scope, name: &str) -> impl Iterator<Item = (&'a Found, Id)> {
     scope.stored.iter().filter_map(move |(capture, found)| {
         let name =
             scope.renamed.get(capture).map_or(Some(name), |it| it.captured_names.get(name).map(String::as_str))?;
@@ -198,8 +222,18 @@ impl<'a> Supposed<'a> {
         }
         let Some((name, today)) = self.in_scope(table.id) else { return Ok(vec![]) };
         let (edits, today) = (to(name, &self.database.other_changes[..others]), today.entry.constrained());
-        let edits = edits.into_iter().map(|edit| carried(edit, &today, table)).collect::<Option<_>>();
-        edits.ok_or_else(|| self.lost(table, "lacks a column that the scenario needs, or has it in another type"))
+        self.carried(edits.into_iter(), &today, table)
+    }
+
+    /// Edits of one version of a table, as those of another.
+    fn carried<'e>(
+        &self,
+        edits: impl Iterator<Item = &'e Edit>,
+        from: &Constrained,
+        to: &Constrained,
+    ) -> Result<Vec<Cow<'e, Edit>>> {
+        let edits = edits.map(|edit| carried(edit, from, to)).collect::<Option<_>>();
+        edits.ok_or_else(|| self.lost(to, "lacks a column that the scenario needs, or has it in another type"))
     }
 
     fn lost(&self, table: &Constrained, how: &str) -> Error {
@@ -246,7 +280,10 @@ impl Tables for Supposed<'_> {
             let is_as_captured = matches!(self.suspect.table, Version::Captured(_)) || self.own_name(link.id).is_some();
             let version = match (self.database.as_captured(link.id).filter(|_| is_as_captured), self.in_scope(link.id))
             {
-                (Some(captured), _) => Some(captured),
+                (Some(captured), _) if link.id == self.suspect.table.constrained().id => Some(captured),
+                (Some(captured), _) => {
+                    Some(self.database.seen_by_subqueries(link.id).await?.map_or(captured, Version::Today))
+                }
                 // The capture has all that has an enforced key to its own tables.
                 _ if self.own_name(self.suspect.table.constrained().id).is_some() => None,
                 (None, Some((_, found))) => Some(Version::Today(found.clone())),
@@ -266,10 +303,17 @@ impl Tables for Supposed<'_> {
             if is_new || around.into_iter().flat_map(pinned).any(|own| own.id == linked.id) {
                 return Ok(None);
             }
+            match self.suspect.borrowed.get(&linked.id) {
+                Some(Borrowed::CheckedThere) => return Ok(None),
+                Some(Borrowed::Edits(version, edits)) => {
+                    let edits = self.carried(edits.iter(), version, linked)?;
+                    return Ok(Some(rows_of(linked, &Vec::from_iter(edits.iter().map(Cow::as_ref)))));
+                }
+                None => {}
+            }
             for name in &self.suspect.passed_over {
-                // That capture's database has taken both statements in.
                 if captured_as(scope, name).any(|(_, id)| id == linked.id) {
-                    return Ok(None);
+                    return Err(Error::internal("no database checks a foreign key of the scenario"));
                 } else if scope.name_now(name) == linked.table.name {
                     let hint = "The scenario changes it, and a foreign key depends on that change.";
                     let message = format!("permission denied for table {}", linked.table.name);

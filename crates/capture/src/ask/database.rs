@@ -56,6 +56,10 @@ pub(crate) struct Database<'a> {
     renamed: Option<&'a Renamed>,
     /// The changes to the capture's own tables, by its names for them, and its parameters.
     pub scenario: Scenario,
+    /// For each of those changes, the place of its statement.
+    pub(super) places_of_changes: Vec<usize>,
+    /// The relations that the scenario's subqueries name.
+    pub(super) read_by_subqueries: BTreeSet<String>,
     /// The changes to other tables.
     pub(super) other_changes: Vec<Change>,
     /// The statements whose constraints are to be checked.
@@ -78,6 +82,8 @@ impl<'a> Database<'a> {
             captured,
             renamed,
             scenario: Scenario::default(),
+            places_of_changes: vec![],
+            read_by_subqueries: BTreeSet::new(),
             other_changes: vec![],
             suspects: vec![],
             being_joined: None,
@@ -104,6 +110,8 @@ impl<'a> Database<'a> {
     ) -> Result<()> {
         let (mut counts, mut asking) = (vec![], self.scope.ask.is_some().then(|| self.call_for_questions()));
         let (mut told_further_out, mut taken) = (vec![], vec![]);
+        self.read_by_subqueries =
+            what_if.steps().iter().filter(|step| step.is_joined).flat_map(|step| step.relations()).collect();
         for &place in places {
             let step = &*what_if.steps()[place];
             // It was chosen for the sake of another capture, which a later subquery reads.
@@ -145,6 +153,7 @@ impl<'a> Database<'a> {
                     let version = pinned(found).find(|version| version.name == table).cloned();
                     Arc::make_mut(&mut call.changes_around).extend(version.map(|it| (step.id, (it, change.clone()))));
                 }
+                self.places_of_changes.push(place);
                 self.scenario.changes.push(Change { table: table.to_owned(), ..change });
             } else {
                 self.other_changes.push(Change { table: self.scope.name_now(&change.table).to_owned(), ..change });

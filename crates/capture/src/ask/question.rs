@@ -109,6 +109,7 @@ impl<'a> Asker<'a> {
             self.call.notice(notice);
         }
         database.apply(what_if, &indexes, self).await?;
+        self.lend_to(&mut database, what_if, &asked).await?;
         database.check_constraints().await?;
         Ok((asked, database))
     }
@@ -166,7 +167,28 @@ impl<'a> Asker<'a> {
                 taken.extend(places);
             }
         }
+        for at in 0..asked.len() {
+            if asked[at].database.may_have_to_borrow() && self.is_under_the_scenario(&asked[at]) {
+                let mut own = asked.remove(at);
+                self.lend_to(&mut own.database, what_if, &asked).await?;
+                asked.insert(at, own);
+            }
+        }
         Ok((asked, used, taken))
+    }
+
+    /// An answer, such as `what_if()`, has a scenario of its own.
+    fn is_under_the_scenario(&self, asked: &Asked) -> bool {
+        !matches!(&asked.source, Source::Named(name) if self.scope.answers.contains_key(name))
+    }
+
+    /// Gives the checks of a database the statements that only these captures have taken in.
+    async fn lend_to(&self, database: &mut Database<'a>, what_if: &WhatIf, asked: &[Asked<'a>]) -> Result<()> {
+        if !database.may_have_to_borrow() {
+            return Ok(());
+        }
+        let lenders = Vec::from_iter(asked.iter().filter(|it| self.is_under_the_scenario(it)).map(|it| &it.database));
+        database.borrow_changes(what_if, &lenders, self).boxed().await
     }
 
     /// Boxed, since it and [`Asker::prepare`] call each other.

@@ -178,6 +178,7 @@ fn what_a_scenario_brings_is_not_older_than_another_node_has_shown() -> anyhow::
     let set_up = format!(
         "CREATE TABLE t AS SELECT 0 AS a; CREATE TABLE u AS SELECT 0 AS b; CREATE SCHEMA early;
         CREATE CAPTURE c AS SELECT sum(a) FROM t ALLOW (UPDATE t SET a);
+        CREATE TABLE parent (k integer PRIMARY KEY); CREATE TABLE child (k integer REFERENCES parent);
         CREATE TABLE pair AS SELECT 1 AS x, 2 AS y;
         CREATE CAPTURE pair_sum AS SELECT sum(x + y) FROM pair ALLOW (UPDATE pair SET x, y);
         CREATE SCENARIO s AS (UPDATE t SET a = 0); CREATE SCENARIO stacked AS (SCENARIO s);
@@ -192,6 +193,14 @@ fn what_a_scenario_brings_is_not_older_than_another_node_has_shown() -> anyhow::
     let (plain, long_scenario) = ("RESET ALL", format!("SET scenario = {long}"));
     // A question is sent by itself, since the statements of one message are a block, which always asks the catalog.
     let cases = [
+        // Only the foreign key leads to the parent.
+        (
+            "1",
+            "INSERT INTO parent VALUES (1)".to_owned(),
+            "TABLE parent",
+            plain,
+            "WHAT IF (INSERT INTO child VALUES (1)) TABLE child",
+        ),
         ("1", replace("1"), "TABLE s.c", plain, "WHAT IF (SCENARIO s) SELECT * FROM c"),
         ("2", replace("2"), "TABLE s.c", plain, "SELECT * FROM what_if('c', 'SCENARIO stacked')"),
         ("3", replace("3"), "TABLE s.c", plain, &setting("SELECT * FROM what_if('c', 'SCENARIO s')")),
