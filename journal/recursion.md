@@ -33,7 +33,7 @@ PostgreSQL gives them round by round, and people rely on that: `array_agg` over 
 | **The executors number the rounds, in a column that is added only where the order shows** | A plan that only adds the rows up stays as it was. |
 
 A seed's own order, as of `VALUES`, is handed on in further columns, if the step goes row by row. `UNION` passes over them, and each round is sorted by them first, so that the first of equal rows goes on.
-The rows that one row gives by a join are tied, since PostgreSQL's order of those depends on its plan. So are those of a series in the step, whose order PostgreSQL does fix, and all of a round if the step ranks or groups.
+The rows that one row gives by a join are tied, since PostgreSQL's order of those depends on its plan. So is all of a round if the step groups. A step with a series or a window [numbers its round](runs-of-rows.md).
 Relaxed SQL cannot spell out how we break such ties.
 
 A sort reads all its rows, so `LIMIT 3` over a counter without end would no longer have stopped. The table executor counts the rows that reach a sort by the round, and begins no round once the limit is met. That also stops a

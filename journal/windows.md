@@ -22,7 +22,7 @@ The fuzzer found where this first went wrong: `DISTINCT ON` took its order from 
 ## Orders that are inherited
 
 `SELECT * FROM (… ORDER BY x) s LIMIT 2` is undefined by the standard, and people rely on it. Plans are bags, so the binder
-carries the sort's columns up to the `LIMIT` and sorts there (`language/src/build/inherit.rs`). Through a join, only the left side's order is kept.
+carries the sort's columns up to the `LIMIT` and sorts there (`language/src/build/inherit/`). Through a join, only the left side's order was kept, until [runs](runs-of-rows.md) came.
 
 ## TPC-DS
 

@@ -1,6 +1,6 @@
 # array_agg over a sorted subquery takes the order of another aggregate in the same SELECT that has a DISTINCT or an ORDER BY
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ aggregate by itself.
 **Cause.** windows_over in language/src/build/window.rs. Gathering aggregates are made windows, and get the rule that PostgreSQL "sorts once for windows of
 which one has the other's keys and more". sorts_by_itself exempts percentiles, but not a gathering aggregate with an order of its own.
 
-**Fix.** None yet.
+**Fix.** No aggregate shares its sort with another.
 
-**Test.** `bugs/open/wrong/aggregate_takes_its_neighbours_order.py`, which is expected to fail.
+**Test.** `dialect/runs.sql`, and `whatif-bench fuzz --orders`.
+
+**Cost.** None. Each already had a window of its own.

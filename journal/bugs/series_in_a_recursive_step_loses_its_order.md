@@ -1,6 +1,6 @@
 # The rows that a recursion's step makes of a list or a series come sorted by value
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ step that gives one row.
 
 **Cause.** give_order in algebra/src/recursion/order.rs hands on the seed's order and the round, and no place within the step.
 
-**Fix.** None yet.
+**Fix.** A step that adds an order of its own [numbers its round](../runs-of-rows.md#recursions).
 
-**Test.** `bugs/open/wrong/series_in_a_recursive_step_loses_its_order.py`, which is expected to fail.
+**Test.** `dialect/runs.sql`, and `whatif-bench fuzz --orders`.
+
+**Cost.** Where its order shows, such a recursion sorts each round, runs on one node, and is run whole under a scenario.

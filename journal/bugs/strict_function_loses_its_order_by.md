@@ -1,6 +1,6 @@
 # A STRICT function of a set gives its rows sorted by value, whatever its ORDER BY says
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ in the wrong order too. Control: the same function without STRICT.
 **Cause.** rows_of in language/src/bind/inline.rs joins the body to one row that holds the arguments. ordering_input in build/inherit.rs takes a join's order
 from its left side alone, which is that row.
 
-**Fix.** None yet.
+**Fix.** The body is the inner side of a nested loop, whose order [the join hands on](../runs-of-rows.md).
 
-**Test.** `bugs/open/wrong/strict_function_loses_its_order_by.py`, which is expected to fail.
+**Test.** `golden/order_of_a_function.slt`, and `whatif-bench fuzz --orders`.
+
+**Cost.** A sort where the order shows.

@@ -1,6 +1,6 @@
 # trace() has no row for an inner join to unnest or jsonb_array_elements, though that drops the rows with empty lists and repeats the others
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ Control: the same list through a function in SQL.
 
 **Cause.** dependent_join in language/src/build/decorrelate/mod.rs puts a lateral series on top of its left side, so no join is left to carry the mark.
 
-**Fix.** None yet.
+**Fix.** For a trace, a lateral series is joined as any other lateral side is, and so keeps its mark.
 
-**Test.** `bugs/open/wrong/trace_omits_a_join_to_a_list.py`, which is expected to fail.
+**Test.** `golden/joins_that_drop_rows.slt`.
+
+**Cost.** A trace groups the rows by their lists first.

@@ -1,6 +1,6 @@
 # The members of a table's array or JSON list come out sorted by value, and not in their own order
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -11,6 +11,8 @@ Control: the same with WITH ORDINALITY and an ORDER BY.
 **Cause.** expose_order and ordering_input in language/src/build/inherit.rs count a series' place only if the rows below it have an order or are the unit. A
 table has none, so the place is dropped and the tie is broken by the members' values.
 
-**Fix.** None yet.
+**Fix.** A plan's order is derived by one exhaustive match, which knows [runs](../runs-of-rows.md). A series' place and a lateral side's order follow the identity of their row.
 
-**Test.** `bugs/open/wrong/unnest_loses_the_order_of_its_array.py`, which is expected to fail.
+**Test.** `dialect/runs.sql`, `the_members_of_lists_keep_their_order` in `relaxed_sql.rs`, and `whatif-bench fuzz --orders`.
+
+**Cost.** Where such an order shows, one more window over the rows that have the lists, and a digest of each list.

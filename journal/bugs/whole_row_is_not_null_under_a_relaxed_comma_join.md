@@ -1,6 +1,6 @@
 # WHY NOT gives a false explanation, and a false no_source, for a whole row of a table that is joined with a comma
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ its own relaxed_sql does not give, and says of the row that this does give that 
 **Cause.** from.rs in language/src/bind makes a comma's join only with the WHERE, after whole_row in nested.rs has bound the select list and looked for
 paddings.
 
-**Fix.** None yet.
+**Fix.** In a relaxable query, each item after a comma gets its presence as soon as it is bound.
 
-**Test.** `bugs/open/wrong/whole_row_is_not_null_under_a_relaxed_comma_join.py`, which is expected to fail.
+**Test.** `a_number_is_no_part_of_a_whole_row` in `relaxed_sql.rs`, and `whatif-bench why-not --whole-rows`.
+
+**Cost.** None. The upgrade doubts the terms for `WHY NOT` of such a capture, whose questions are then answered by reruns.

@@ -1,6 +1,6 @@
 # WHY NOT says `no_source` of an account that an inner join to `unnest` drops, though making that join a left one gives the row
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ Found by: a tester of 0.6 (a model)
 **Cause.** crates/language/src/bind/relax.rs, `inner_join`: a join gets a switch only if its ON has a key equality, and that of a lateral join lies inside its
 right side.
 
-**Fix.** None yet.
+**Fix.** A lateral join that can drop a row is an operator, called `JOIN alias`. `DISTINCT ON`, `EXCEPT`, `INTERSECT` and other joins without keys are [last resorts](../last-resorts-of-why-not.md).
 
-**Test.** `bugs/open/wrong/why_not_does_not_relax_a_lateral_join.py`, which is expected to fail.
+**Test.** `whatever_removes_a_row_explains_it` in `relaxed_sql.rs`. The brute force of `whatif-bench why-not` knows all these operators.
+
+**Cost.** One more switch for each such join. A `no_source` of a query with a last resort reads the pinned tables.

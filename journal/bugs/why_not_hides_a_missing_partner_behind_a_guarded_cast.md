@@ -1,6 +1,6 @@
 # Where a filter guards a cast, WHY NOT does not tell that a customer is missing because she has no usage
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ failure. Without the cast the join is named, and `trace()` names it in both case
 
 **Cause.** crates/whynot/src/report.rs, `no_source`, is given no sentence on partners when the relaxed query fails.
 
-**Fix.** None yet.
+**Fix.** The search keeps the sets whose queries fail. If nothing explains the row, `detail` names the first that gives it when the other rows are left unread, with its error and what each operator held back. Rows without a partner are also looked for when the fully relaxed query fails.
 
-**Test.** `bugs/open/refused/why_not_hides_a_missing_partner_behind_a_guarded_cast.py`, which is expected to fail.
+**Test.** `golden/joins_that_drop_rows.slt`.
+
+**Cost.** Up to eight narrow queries for such a `no_source`.

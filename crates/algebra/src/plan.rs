@@ -81,7 +81,7 @@ impl SortKey {
 /// Functions of each row's place among the other rows of its partition.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Window {
-    /// No two values of one of these may be equal without being identical: see [`exact::Function::Canonical`].
+    /// No two rows may be equal in all of these without being identical in them: see [`exact::Function::Canonical`].
     pub partition: Vec<Column>,
     /// Rows that are equal in these are peers.
     pub order: Vec<SortKey>,

@@ -19,7 +19,13 @@ enum Command {
     /// The same for large tables that are reloaded, whose heavy keys move, or that lie in lakes.
     Reloads(CampaignFlags),
     /// Holds the explanations of random missing rows to brute force on PostgreSQL.
-    WhyNot(CampaignFlags),
+    WhyNot {
+        #[command(flatten)]
+        campaign: CampaignFlags,
+        /// Let queries join lists, and take relations' rows whole. Off, so that a seed keeps its case.
+        #[arg(long)]
+        whole_rows: bool,
+    },
     /// Holds random histories of renames, swaps, drops and reloads to a model.
     Histories(HistoriesFlags),
     /// Holds a build to an earlier one: no changed answer, no new refusal, and not twice the terms or processor time.
@@ -128,6 +134,12 @@ struct FuzzFlags {
     /// Let expressions call functions that are written in SQL. Off, so that a seed keeps its case.
     #[arg(long)]
     functions: bool,
+    /// Let expressions show the order of lists, functions' rows and recursions. Off, so that a seed keeps its case.
+    #[arg(long)]
+    orders: bool,
+    /// Let expressions take relations' rows whole. Off, so that a seed keeps its case.
+    #[arg(long)]
+    whole_rows: bool,
     /// How many findings of one kind are shrunk. The rest are only counted.
     #[arg(long, default_value_t = 5)]
     max_alike: usize,
@@ -305,7 +317,9 @@ const DATA_SEED: u64 = 1;
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Fuzz(flags) => run_fuzzer(flags),
-        Command::WhyNot(flags) => run_why_not(flags),
+        Command::WhyNot { campaign, whole_rows } => {
+            run_why_not(campaign, fuzz::Shapes { whole_rows, ..Default::default() })
+        }
         Command::Refreshes(flags) => run_refreshes(flags, fuzz::refreshes::Cases::Small),
         Command::Reloads(flags) => run_refreshes(flags, fuzz::refreshes::Cases::Reloads),
         Command::Histories(flags) => run_histories(flags),
@@ -336,6 +350,8 @@ fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
         nested,
         recursive,
         functions,
+        orders,
+        whole_rows,
         without_circuits,
     } = flags;
     let shapes = fuzz::Shapes {
@@ -348,6 +364,8 @@ fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
         nested,
         recursive,
         functions,
+        orders,
+        whole_rows,
         without_circuits,
     };
     let options = fuzz::Options { campaign: flags.campaign(), picky, max_alike, shapes };
@@ -361,9 +379,9 @@ fn run_fuzzer(flags: FuzzFlags) -> Result<()> {
     Ok(())
 }
 
-fn run_why_not(flags: CampaignFlags) -> Result<()> {
+fn run_why_not(flags: CampaignFlags, shapes: fuzz::Shapes) -> Result<()> {
     let keep = |seed, script: String| flags.keep(&format!("why-not-{seed}.sql"), &script).map(drop);
-    let tally = why_not::run(&flags.campaign(), keep)?;
+    let tally = why_not::run(&flags.campaign(), shapes, keep)?;
     println!("{:>8} {:>8}", "plain", "WHAT IF");
     tally.iter().for_each(|(verdict, [plain, what_if])| println!("{plain:>8} {what_if:>8}  {verdict:?}"));
     ensure!(!tally.contains_key(&why_not::Verdict::Difference), "whatif differs from brute force");

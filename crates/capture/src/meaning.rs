@@ -8,8 +8,8 @@
 
 use std::collections::BTreeSet;
 
-use algebra::{Fresh, Plan};
-use exact::{Expr, Result};
+use algebra::{Fresh, Plan, Window};
+use exact::{Expr, Result, WindowFunction};
 use language::{Action, CreateCapture, Definition, Field, Parameter, Relations};
 use tables::{Origin, Transaction};
 
@@ -18,7 +18,9 @@ use crate::stored::binder_of;
 
 /// What is left of a plan without its unread columns and the numbers of the others.
 pub fn plain_form(plan: Plan) -> Plan {
-    algebra::prune(plan).renumbered(&mut Fresh::default())
+    let mut plan = algebra::prune(plan).renumbered(&mut Fresh::default());
+    plan.each_step_mut(&mut |step| *step = step.renumbered(&mut Fresh::default()));
+    plan
 }
 
 /// The same, also without what decides only whether it fails. Versions differ in that.
@@ -55,24 +57,30 @@ pub fn is_kept_form(kept: &Plan, bound: &Plan) -> bool {
 fn are_alike_but_for_further_ties(mut plans: [Plan; 2]) -> bool {
     let [ours, theirs] = plans.each_mut().map(|plan| {
         let mut counts = vec![];
-        // In the same order as below, which `walk` does not have.
-        plan.walk_mut(&mut |node| {
-            if let Plan::Window { window, .. } = node {
-                counts.push(window.tie_breakers.len());
-            }
-        });
+        each_sorting_window(plan, |window| counts.push(window.tie_breakers.len()));
         counts
     });
     let [one, other] = plans.map(|mut plan| {
-        let mut shared = ours.iter().zip(&theirs).map(|(one, other)| *one.min(other));
-        plan.walk_mut(&mut |node| {
-            if let Plan::Window { window, .. } = node {
-                window.tie_breakers.truncate(shared.next().unwrap_or(0));
-            }
-        });
+        // Unless they pair up, no window is known to be another's counterpart.
+        let mut shared =
+            ours.iter().zip(&theirs).map(|(one, other)| *one.min(other)).filter(|_| ours.len() == theirs.len());
+        each_sorting_window(&mut plan, |window| window.tie_breakers.truncate(shared.next().unwrap_or(usize::MAX)));
         form_of_its_rows(plan)
     });
     one == other
+}
+
+/// Those that only number alike rows are left out, since one plan may have them just for another window's tie-breakers.
+fn each_sorting_window(plan: &mut Plan, mut visit: impl FnMut(&mut Window)) {
+    let only_numbers = |window: &Window| {
+        window.order.is_empty()
+            && window.tie_breakers.is_empty()
+            && window.calls.iter().all(|(_, call)| call.function == WindowFunction::RowNumber)
+    };
+    plan.walk_mut(&mut |node| match node {
+        Plan::Window { window, .. } if !only_numbers(window) => visit(window),
+        _ => {}
+    });
 }
 
 /// Whether the capture's definition, over the views of today, comes to the query that it has.

@@ -63,6 +63,7 @@ pub(crate) fn converted(body: &[u8], entry: &Entry, of_its_lakes: Option<&'stati
         for class in &mut capture.declaration.classes {
             class.text = language::without_definitions(std::mem::take(&mut class.text));
         }
+        capture.doubts.why_not_may_be_wrong |= v4::doubts_why_not(&capture, origin);
         Ok(with_doubt(with_lines_as_written(origin.clone()), capture, name, doubt))
     };
     match contained(review) {

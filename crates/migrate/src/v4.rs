@@ -20,6 +20,13 @@ pub(crate) fn doubt(capture: &Capture, origin: &Origin) -> Option<&'static str> 
     MARKS.iter().find(|(has_mark, _)| has_mark(capture, origin)).map(|(_, doubt)| *doubt)
 }
 
+/// Whether only the terms for `WHY NOT` may be wrong: they took a row that a relaxed comma pads for one of NULLs.
+pub(crate) fn doubts_why_not(capture: &Capture, origin: &Origin) -> bool {
+    let bound = || binder_of(origin, &capture.declaration.tables).capture(&CreateCapture::parse(&origin.over_tables)?);
+    capture.why_not.is_some()
+        && bound().is_ok_and(|it| it.why_not.is_some_and(|relaxable| relaxable.source.takes_a_row_after_a_comma()))
+}
+
 /// No record tells which files were written before a field was widened.
 fn reads_a_lakes_structs(capture: &Capture, origin: &Origin) -> bool {
     !read_from_lakes(capture, origin, |ty| ty == Type::Jsonb).is_empty()

@@ -10,7 +10,9 @@ use crate::lineage::Tracer;
 
 /// Refuses a plan in which a step computes with several rows of the last round together.
 pub(crate) fn check_can_be_traced(plan: &Plan) -> Result<()> {
-    match plan.contains(&|node| matches!(node, Plan::Recursion { recursion, .. } if !recursion.goes_row_by_row())) {
+    match plan
+        .contains(&|node| matches!(node, Plan::Recursion { recursion, .. } if !recursion.unordered().goes_row_by_row()))
+    {
         true => Err(Error::unsupported("sources() through a recursive term that groups, ranks or limits its own rows")),
         false => Ok(()),
     }
@@ -25,7 +27,7 @@ impl Tracer<'_> {
         recursion: &Recursion,
     ) -> Result<Option<Plan>> {
         let previous = Source::Round(u32::MAX - self.fresh.column(exact::Type::Bool).id);
-        let step = recursion.opened(inputs, &previous, &mut self.fresh);
+        let step = recursion.unordered().opened(inputs, &previous, &mut self.fresh);
         let mut seeds = vec![];
         for rows in [recursion.seed(inputs), step.clone()] {
             for traced in self.traced(&rows, &Columns::from_iter(rows.columns())) {

@@ -101,9 +101,9 @@ impl Report<'_> {
         let parts = found.unwrap_or_default();
         let list = |met: bool| parts.iter().filter(move |(_, found)| *found == met).map(|(part, _)| part.as_str());
         let (unmet, met) = (list(false).collect::<Vec<_>>(), list(true).collect::<Vec<_>>());
-        let detail = match (found, &unmet[..]) {
-            (None, _) => "No relaxed query that runs has such a row.".to_owned(),
-            (_, []) => format!("There is data for each of {}, but no row has them together.", met.join(" and ")),
+        let detail = match &unmet[..] {
+            [] if met.len() < 2 => "No relaxed query that runs has such a row.".to_owned(),
+            [] => format!("There is data for each of {}, but no row has them together.", met.join(" and ")),
             _ => match within {
                 Some(part) if unmet.contains(&part) => format!("Even with everything relaxed, no row has {part}."),
                 _ => {
@@ -115,6 +115,20 @@ impl Report<'_> {
         let detail = [vec![detail], further].concat().join("\n");
         let no_operators = jsonb_list([], Type::Text).expect("an empty list is within every limit");
         vec![text("no_source"), no_operators, Value::Null, Value::Null, text(&detail)]
+    }
+
+    /// For a set whose query fails. With `findings`, it does so only on other rows than the one in question.
+    pub fn failure(&self, set: Set, error: &Error, findings: Option<&Findings>) -> Vec<String> {
+        let relaxed = self.operators(set);
+        let names = relaxed.iter().map(|(_, operator)| operator.name.as_str()).collect::<Vec<_>>().join(" and ");
+        let Some(findings) = findings else {
+            return vec![format!("With {names} relaxed, the query fails: {}.", error.message)];
+        };
+        let first = format!("Relaxing {names} would give the row, but fails on others: {}.", error.message);
+        let conditions = relaxed.into_iter().filter(|(_, operator)| operator.kind != OperatorKind::Limit);
+        let clues =
+            conditions.flat_map(|it| self.about_condition(it, &clues_of(it.0, self.relaxations, findings), findings));
+        std::iter::once(first).chain(clues).collect()
     }
 
     /// For a search that has decided only the sets of fewer than `size` operators: says so in the last of its rows, and

@@ -42,7 +42,7 @@ pub struct Recursion {
     /// The place of one in which it has that value and a constant more.
     pub order: Option<usize>,
     /// The order in which PostgreSQL gives the rows, [if that shows](Recursion::give_order). The first key is the number of the round, which is
-    /// the last column. The others are the seed's.
+    /// the last column. The others are the seed's, or a row's number in its round.
     pub keys: Vec<SortKey>,
 }
 

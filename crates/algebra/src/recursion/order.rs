@@ -8,30 +8,31 @@
 
 use std::borrow::Cow;
 
-use exact::{Column, Type, Value, Vector};
+use exact::{Column, Expr, Type, Value, Vector};
 
-use super::{LAST_ROUND, Recursion, reads};
-use crate::{Fresh, JoinKind, Plan, SortKey};
+use super::Recursion;
+use crate::{Fresh, JoinKind, Plan, SortKey, build, prune};
 
 impl Recursion {
-    /// Adds the columns of the [`keys`](Recursion::keys). Those `of_seed` are its first input's, and need a step that
-    /// [goes row by row](Recursion::goes_row_by_row).
-    pub fn give_order(&mut self, of_seed: &[SortKey], fresh: &mut Fresh) {
-        let mut keys = vec![];
-        for key in of_seed {
-            let (place, own) = (self.columns.len(), Fresh::after([&self.step]).column(key.column.ty));
-            let outputs = [self.step.columns(), vec![own]].concat();
-            self.step.walk_mut(&mut |node| match node {
-                Plan::Scan { source, columns } if *source == LAST_ROUND => columns.push((place, own)),
-                Plan::Keep { input, columns } if reads(input, &LAST_ROUND) => columns.push(own),
-                _ => {}
-            });
-            self.step = self.step.take().keep(outputs);
-            self.rows[0].push(key.column);
-            self.columns.push(fresh.column(key.column.ty));
-            keys.push(SortKey { column: self.columns[place], ..*key });
-        }
+    /// Adds the columns of the [`keys`](Recursion::keys). Those `of_seed` are its first input's, and the `step` gives theirs last.
+    pub fn give_order(&mut self, of_seed: &[SortKey], step: Plan, fresh: &mut Fresh) {
+        let keys = Vec::from_iter(of_seed.iter().map(|key| SortKey { column: fresh.column(key.column.ty), ..*key }));
+        self.step = step;
+        self.rows[0].extend(of_seed.iter().map(|key| key.column));
+        self.columns.extend(keys.iter().map(|key| key.column));
         self.number_rounds(fresh.column(Type::Int8), keys);
+    }
+
+    /// The same rows, but a step gives NULL for their keys. So it has no window that only numbers its round.
+    pub fn unordered(&self) -> Recursion {
+        let (mut step, mut fresh) = (self.step.clone(), Fresh::after([&self.step]));
+        let mut outputs = step.columns();
+        for (output, own) in outputs.iter_mut().zip(&self.columns) {
+            if self.keys.iter().any(|key| key.column == *own) {
+                *output = build::name(&mut step, Expr::null(own.ty), &mut fresh);
+            }
+        }
+        Recursion { step: prune(step.keep(outputs)), ..self.clone() }
     }
 
     /// Adds the column of the rounds' numbers. The `others` among the keys are stepped already.

@@ -53,6 +53,10 @@ pub struct Shapes {
     pub recursive: bool,
     /// Whether expressions call functions that are written in SQL.
     pub functions: bool,
+    /// Whether they call functions whose values show the order of lists, functions' rows and recursions.
+    pub orders: bool,
+    /// Whether they take relations' rows whole.
+    pub whole_rows: bool,
     /// Whether scenarios scan their terms. A seed draws the same case either way.
     pub without_circuits: bool,
 }
@@ -69,6 +73,8 @@ impl Default for Shapes {
             nested: false,
             recursive: false,
             functions: false,
+            orders: false,
+            whole_rows: false,
             without_circuits: false,
         }
     }
@@ -128,6 +134,8 @@ impl Case {
         let random = if shapes.bills { random.with_bills() } else { random };
         let random = if shapes.recursive { random.with_recursion() } else { random };
         let random = if shapes.functions { random.with_functions() } else { random };
+        let random = if shapes.orders { random.with_orders() } else { random };
+        let random = if shapes.whole_rows { random.with_whole_rows() } else { random };
         let mut random = if shapes.wide { random.widened() } else { random };
         let tables = random.tables();
         let mut capture = random.capture(&tables);
@@ -162,7 +170,7 @@ impl Case {
         };
         let case = Case {
             has_views: random.widely(60),
-            has_functions: shapes.functions,
+            has_functions: shapes.functions || shapes.orders,
             binds_parameters: random.widely(80),
             alterations: if random.widely(50) { random.alterations(&tables) } else { vec![] },
             changes: vec![],

@@ -43,6 +43,9 @@ impl Random {
     }
 
     fn templates(&mut self, kind: Kind) -> templates::Templates {
+        if let Some(calls) = super::functions::calls_in_order(kind).filter(|_| self.orders && self.chance(50)) {
+            return calls;
+        }
         if let Some(templates) = nested::returning(kind).filter(|_| self.nests(30)) {
             return templates;
         }

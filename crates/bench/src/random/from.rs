@@ -65,6 +65,8 @@ impl Random {
             if place > 0 && joined_rows > max_rows {
                 break;
             }
+            let is_whole = self.whole_rows && self.chance(60);
+            let readable = if is_whole { self.as_subquery(readable) } else { readable };
             let alias = self.alias_for(&readable.source);
             let columns = readable.operands(&alias);
             self.seen.extend(columns.iter().cloned());
@@ -74,6 +76,10 @@ impl Random {
             }
             if commas {
                 body.select.filter.append(&mut relation.on);
+            }
+            if is_whole {
+                let row = Expr::call(Kind::Json, "to_jsonb({x})", [Expr::column(Kind::Json, &relation.alias, "*")]);
+                body.scope.extend(std::iter::repeat_n(Operand::from(row), 3));
             }
             body.select.from.push(relation);
             body.scope.extend(columns);
@@ -91,6 +97,16 @@ impl Random {
             body.select.filter.push(condition);
         }
         body
+    }
+
+    /// PostgreSQL's copy of a table has further columns, which a whole row would show.
+    fn as_subquery(&mut self, readable: Readable) -> Readable {
+        let Source::Named(_) = readable.source else { return readable };
+        let alias = self.fresh_name("r");
+        let item = |own: Operand| Item { alias: Some(column_name(&own).to_owned()), expr: own.expr };
+        let items = readable.operands(&alias).into_iter().map(item).collect();
+        let select = Select { items, from: vec![Relation::new(readable.source, alias)], ..Select::default() };
+        Readable { source: Source::Query(Query::of(select)), ..readable }
     }
 
     /// A table in a schema may go by its whole name, once in a case.

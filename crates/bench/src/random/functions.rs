@@ -15,7 +15,29 @@ pub const FUNCTIONS: &[&str] = &[
     "band(v numeric) RETURNS numeric LANGUAGE sql STABLE
      AS 'SELECT rate FROM (VALUES (0, 0.5), (3, 0.25), (20, 0.1)) AS bands (start, rate) WHERE start <= v ORDER BY start DESC'",
     "is_small(v numeric) RETURNS boolean LANGUAGE sql STRICT AS 'SELECT EXISTS (SELECT 1 FROM generate_series(1, 5) n WHERE n > v)'",
+    // Each of the rest shows an order that PostgreSQL fixes. `DISTINCT` makes a row that has none, as a table's.
+    "rebuilt(a integer[]) RETURNS integer[] RETURN (SELECT array_agg(m) FROM (SELECT DISTINCT a AS list) s, unnest(list) m)",
+    "padded(a integer[]) RETURNS integer[]
+     RETURN (SELECT array_agg(m) FROM (SELECT DISTINCT a AS list) s LEFT JOIN unnest(list) m ON true)",
+    "beside(a integer[]) RETURNS integer[] RETURN (SELECT array_agg(m) || array_agg(DISTINCT m) FROM unnest(a) m)",
+    "falling(a integer[]) RETURNS SETOF integer LANGUAGE sql STRICT AS 'SELECT m FROM unnest(a) m ORDER BY m DESC'",
+    "first_of(a integer[]) RETURNS integer RETURN (SELECT m FROM falling(a) m LIMIT 1)",
+    "branched(a integer[]) RETURNS integer[] RETURN (WITH RECURSIVE r (n, depth) AS (SELECT 0, 0
+     UNION ALL SELECT m, depth + 1 FROM r, unnest(a[1:3] || depth) m WHERE depth < 2) SELECT array_agg(n) FROM r)",
+    "carried(a integer[]) RETURNS integer[] RETURN (WITH RECURSIVE r (n, depth) AS (SELECT unnest(a), 0 UNION ALL
+     SELECT n, depth + (SELECT g FROM generate_series(1, 3) g WHERE g > depth ORDER BY g LIMIT 1) FROM r WHERE depth < 2)
+     SELECT array_agg(n) FROM r)",
 ];
+
+pub(super) fn calls_in_order(kind: Kind) -> Option<Templates> {
+    Some(match kind {
+        Kind::Array => {
+            &[(3, "rebuilt({a})"), (1, "padded({a})"), (2, "beside({a})"), (1, "branched({a})"), (1, "carried({a})")]
+        }
+        Kind::Integer => &[(2, "first_of({a})"), (1, "(rebuilt({a}))[1]")],
+        _ => return None,
+    })
+}
 
 pub(super) fn calls_returning(kind: Kind) -> Option<Templates> {
     Some(match kind {

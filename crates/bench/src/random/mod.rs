@@ -47,6 +47,8 @@ pub struct Random {
     nested: bool,
     recursive: bool,
     functions: bool,
+    orders: bool,
+    whole_rows: bool,
     /// Whether the query being written is a total over bills.
     bills: bool,
     /// Whether the case is a tariff whose joins are left joins, with a class on every table.
@@ -80,6 +82,8 @@ impl Random {
             nested: false,
             recursive: false,
             functions: false,
+            orders: false,
+            whole_rows: false,
             bills: false,
             chain: false,
             outer: Vec::new(),
@@ -122,6 +126,16 @@ impl Random {
     /// Lets it call the [`FUNCTIONS`].
     pub fn with_functions(self) -> Random {
         Random { functions: true, ..self }
+    }
+
+    /// Lets it call those of the [`FUNCTIONS`] that show an inherited order.
+    pub fn with_orders(self) -> Random {
+        Random { orders: true, ..self.nested() }
+    }
+
+    /// Lets it take relations' rows whole.
+    pub fn with_whole_rows(self) -> Random {
+        Random { whole_rows: true, ..self.nested() }
     }
 
     /// Makes the case a total over bills.

@@ -13,13 +13,15 @@ use oracle::Oracle;
 use parking_lot::Mutex;
 
 use self::brute::Brute;
-use crate::fuzz::{Case, REFUSING};
+use crate::fuzz::{Case, REFUSING, Shapes};
 use crate::random::Random;
 use crate::sql::Statement;
 use crate::{Answer, Campaign, Connection, Outcome, Service};
 
 /// Further operators are pinned with `EXCEPT`.
 const MAX_FREE_OPERATORS: usize = 6;
+/// Those cannot be pinned, and each doubles the reruns.
+const MAX_LAST_RESORTS: usize = 4;
 const SCENARIOS_A_CASE: usize = 3;
 /// How the message starts for the one kind of query that can be captured, but not with `WHY NOT`.
 const KNOWN_REFUSAL: &str = "relaxing a group key's subquery";
@@ -43,7 +45,7 @@ pub enum Verdict {
 pub type Tally = BTreeMap<Verdict, [u64; 2]>;
 
 /// Runs every seed, and passes each difference to `found` with its seed, as a script for psql.
-pub fn run(campaign: &Campaign, found: impl Fn(u64, String) -> Result<()> + Sync) -> Result<Tally> {
+pub fn run(campaign: &Campaign, shapes: Shapes, found: impl Fn(u64, String) -> Result<()> + Sync) -> Result<Tally> {
     let oracle = Oracle::start()?;
     let tally = Mutex::new(Tally::new());
     campaign.deal(|seeds| {
@@ -51,7 +53,7 @@ pub fn run(campaign: &Campaign, found: impl Fn(u64, String) -> Result<()> + Sync
         let mut postgres = Connection::to_oracle(&oracle)?;
         postgres.execute(SETTINGS)?;
         for seed in seeds {
-            let mut trial = Trial::new(seed, service.connect(seed as usize % campaign.nodes)?, &tally);
+            let mut trial = Trial::new((shapes, seed), service.connect(seed as usize % campaign.nodes)?, &tally);
             let context = || format!("seed {seed}\n{}", service.log_tail());
             if let Some(difference) = trial.run(&mut postgres).with_context(context)? {
                 found(seed, format!("-- {}\n{};\n", difference.replace('\n', "\n-- "), trial.script.join(";\n")))?;
@@ -67,21 +69,24 @@ struct Trial<'a> {
     random: Random,
     ours: Connection,
     names: Vec<String>,
+    /// The places of the operators that are relaxed only where the others explain nothing.
+    last_resorts: Vec<usize>,
     /// What leads up to the latest question.
     script: Vec<String>,
     tally: &'a Mutex<Tally>,
 }
 
 impl<'a> Trial<'a> {
-    fn new(seed: u64, ours: Connection, tally: &'a Mutex<Tally>) -> Trial<'a> {
-        let mut case = Case::new(seed);
+    fn new((shapes, seed): (Shapes, u64), ours: Connection, tally: &'a Mutex<Tally>) -> Trial<'a> {
+        let mut case = Case::of(shapes, seed);
         // WHY NOT has no rerun.
         case.settings.push(REFUSING);
         for (place, item) in case.capture.query.selects[0].items.iter_mut().enumerate() {
             item.alias.get_or_insert(format!("output{place}"));
         }
-        let names = operators::operators(&case.capture.query);
-        Trial { case, random: Random::new(!seed), ours, names, script: Vec::new(), tally }
+        let (names, are_last): (Vec<_>, Vec<_>) = operators::operators(&case.capture.query).into_iter().unzip();
+        let last_resorts = are_last.into_iter().positions(|is_last| is_last).collect();
+        Trial { case, random: Random::new(!seed), ours, names, last_resorts, script: Vec::new(), tally }
     }
 
     /// The first difference, if there is one.
@@ -91,7 +96,10 @@ impl<'a> Trial<'a> {
             let create = format!("CREATE TEMP TABLE {}", table.definition());
             std::iter::once(create).chain(table.inserts()).chain([format!("ANALYZE {}", table.name)])
         });
-        if self.names.is_empty() || postgres.run(&format!("DISCARD TEMP; {}", load.format("; ")))?.is_err() {
+        if self.names.is_empty()
+            || self.last_resorts.len() > MAX_LAST_RESORTS
+            || postgres.run(&format!("DISCARD TEMP; {}", load.format("; ")))?.is_err()
+        {
             return Ok(None);
         }
         let drop = format!(
@@ -108,6 +116,7 @@ impl<'a> Trial<'a> {
 
     fn capture_and_ask(&mut self, postgres: &mut Connection) -> Result<Option<String>> {
         let (mut free, mut pins) = (Vec::from_iter(0..self.names.len()), Vec::new());
+        free.retain(|place| !self.last_resorts.contains(place));
         while free.len() > MAX_FREE_OPERATORS || (free.len() > 1 && self.random.chance(5)) {
             pins.push(self.names[*self.random.pick(&free)].clone());
             free.retain(|place| !pins.contains(&self.names[*place]));
@@ -120,7 +129,13 @@ impl<'a> Trial<'a> {
             }
         }
         let counts = self.names.iter().counts();
-        free.retain(|place| held.matches(&self.names[*place]).count() < counts[&self.names[*place]]);
+        let times_held = |name: &String| match name.strip_prefix("JOIN ").filter(|_| !pins.contains(name)) {
+            // A join without keys is named after its item's alias.
+            Some(alias) => held.split([' ', ')', ',']).filter(|word| *word == alias).count(),
+            None => held.matches(name).count(),
+        };
+        free = free.into_iter().merge(self.last_resorts.iter().copied()).collect();
+        free.retain(|place| times_held(&self.names[*place]) < counts[&self.names[*place]]);
         let line = if pins.is_empty() { "WHY NOT".into() } else { format!("WHY NOT EXCEPT ({})", pins.join("; ")) };
         let capture = self.case.capture.clone();
         let allow = capture.allow().into_iter().chain([line]).join("; ");
@@ -173,6 +188,10 @@ impl<'a> Trial<'a> {
                 if !holds_one && rerun.as_ref().is_ok_and(|has_row| has_row[number]) {
                     minimal.push(set.clone());
                 }
+            }
+            let is_usual = |set: &Vec<usize>| set.iter().all(|place| !self.last_resorts.contains(place));
+            if minimal.iter().any(is_usual) {
+                minimal.retain(is_usual);
             }
             let sql = format!("{what_if} WHY NOT {} WHERE {question}", brute.capture.name);
             let got = self.ours.run(&sql)?;

@@ -2,13 +2,13 @@
 
 use itertools::Itertools;
 
-use crate::sql::{Expr, Form, Join, Query, Select, Source};
+use crate::sql::{Expr, Form, Item, Join, Kind, Query, Relation, Select, Source};
 
-/// The names of the operators, without the numbers that tell equal ones apart.
-pub fn operators(query: &Query) -> Vec<String> {
+/// The names of the operators, without the numbers that tell equal ones apart. Each comes with whether it is a last resort.
+pub fn operators(query: &Query) -> Vec<(String, bool)> {
     let mut names = Vec::new();
-    relax(&mut query.clone(), &mut |name| {
-        names.push(name);
+    relax(&mut query.clone(), &mut |name, is_last_resort| {
+        names.push((name, is_last_resort));
         false
     });
     names
@@ -17,25 +17,48 @@ pub fn operators(query: &Query) -> Vec<String> {
 /// The query with the operators at these places relaxed.
 pub fn relaxed(query: &Query, places: &[usize]) -> Query {
     let (mut query, mut place) = (query.clone(), 0..);
-    relax(&mut query, &mut |_| place.next().is_some_and(|place| places.contains(&place)));
+    relax(&mut query, &mut |_, _| place.next().is_some_and(|place| places.contains(&place)));
     query
 }
 
 /// Is given each operator's name, always in the same order, and tells whether to relax it.
-type Choice<'a> = &'a mut dyn FnMut(String) -> bool;
+type Choice<'a> = &'a mut dyn FnMut(String, bool) -> bool;
 
 fn relax(query: &mut Query, chosen: Choice) {
     query.with.iter_mut().for_each(|(_, query)| relax(query, chosen));
     query.selects.iter_mut().for_each(|select| relax_select(select, chosen));
-    if query.limit.is_some() && chosen("LIMIT".into()) {
+    let name = query.set_operator.and_then(|words| words.split(' ').next()).filter(|name| *name != "UNION");
+    for (name, place) in name.into_iter().cartesian_product(1..query.selects.len()) {
+        if chosen(name.into(), true) {
+            // It takes no row away, and keeps its say in the types.
+            let none = Select {
+                filter: vec![Expr::literal(Kind::Boolean, "false")],
+                ..over(Query::of(query.selects[place].clone()))
+            };
+            let all = Query { selects: vec![query.selects[0].clone(), none.clone()], ..Query::default() };
+            query.selects[place] = if name == "EXCEPT" { none } else { over(all) };
+        }
+    }
+    if query.limit.is_some() && chosen("LIMIT".into(), false) {
         (query.limit, query.offset) = (None, 0);
     }
 }
 
+/// All rows and columns of a query.
+fn over(query: Query) -> Select {
+    let star = Item { expr: Expr::literal(Kind::Text, "*"), alias: None };
+    Select { items: vec![star], from: vec![Relation::new(Source::Query(query), "branch".into())], ..Select::default() }
+}
+
 fn relax_select(select: &mut Select, chosen: Choice) {
+    if !select.distinct_on.is_empty() && chosen("DISTINCT ON".into(), true) {
+        select.distinct_on.clear();
+    }
     let aliases: Vec<String> = select.from.iter().map(|relation| relation.alias.clone()).collect();
     let (mut filter, mut moved) = (conjuncts(std::mem::take(&mut select.filter)), Vec::new());
     for (place, relation) in select.from.iter_mut().enumerate() {
+        let text = relation.source.to_string();
+        let is_lateral = relation.lateral && aliases[..place].iter().any(|alias| text.contains(&format!("{alias}.")));
         if let Source::Query(query) = &mut relation.source {
             relax(query, chosen);
         }
@@ -47,7 +70,10 @@ fn relax_select(select: &mut Select, chosen: Choice) {
         let written = if relation.join == Join::Comma { &mut filter } else { &mut others };
         let keys: Vec<_> = written.extract_if(.., |conjunct| is_key(conjunct, &aliases, place)).collect();
         let name = relation.using.as_ref().map_or(keys.iter().join(" AND "), |column| format!("USING ({column})"));
-        let is_relaxed = !name.is_empty() && chosen(name);
+        let is_relaxed = match name.is_empty() {
+            true => place > 0 && chosen(format!("JOIN {}", relation.alias), !is_lateral),
+            false => chosen(name, false),
+        };
         relation.on = keys;
         if is_relaxed { &mut moved } else { &mut relation.on }.extend(remaining(others, chosen));
         if place > 0 {
@@ -58,7 +84,7 @@ fn relax_select(select: &mut Select, chosen: Choice) {
     let had_having = !select.having.is_empty();
     select.having = remaining(conjuncts(std::mem::take(&mut select.having)), chosen);
     if had_having && select.having.is_empty() {
-        select.having.push(Expr::literal(crate::sql::Kind::Boolean, "true"));
+        select.having.push(Expr::literal(Kind::Boolean, "true"));
     }
     for item in &mut select.items {
         // A group key that is also an output is written only once.
@@ -70,7 +96,7 @@ fn relax_select(select: &mut Select, chosen: Choice) {
 
 fn remaining(mut conjuncts: Vec<Expr>, chosen: Choice) -> Vec<Expr> {
     conjuncts.retain_mut(|conjunct| {
-        let is_dropped = chosen(conjunct.to_string());
+        let is_dropped = chosen(conjunct.to_string(), false);
         relax_subqueries(conjunct, chosen);
         !is_dropped
     });

@@ -6,6 +6,7 @@
 //!
 //! Where there are no such polynomials for the scenario, the same search reruns the relaxable query on the pinned tables.
 
+mod asking;
 mod inquiry;
 mod search;
 mod trace;
@@ -18,13 +19,10 @@ use exact::{Code, Error, Expr, Result, Value};
 use futures::FutureExt;
 use language::{Binder, Condition, Name, WhatIf};
 use statement::{Call, Rows, Scope};
-use whynot::{FurtherClues, Report, Set};
 
+use self::asking::Asking;
 use self::inquiry::{Inquiry, Reads};
-use self::search::Searcher;
-use self::written::Searched;
-use crate::ask::{self, Asked};
-use crate::data_error::unless_about_data;
+use crate::ask;
 use crate::stored::Capture;
 
 /// A question, checked.
@@ -92,70 +90,13 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
         Some(inquiries) => inquiries,
         None => (Inquiry::over_tables(call, &asked, relaxable.clone(), &declaration).await?, None),
     };
-    let relaxations = &*inquiry.relaxations;
-    let report = Report {
-        relaxations,
-        plan: &relaxable.plan,
-        wording: &relaxable.source,
-        fields: &capture.fields,
-        parameters: &declaration.parameters,
-        values: &values,
-    };
-    let searched = Searched {
-        call,
-        asked: &asked,
-        relaxations,
-        plan: &relaxable.plan,
-        values: &values,
-        question: &question.whole,
-        may_order_otherwise: relaxable.source.may_order_otherwise(),
-    };
-
-    // An error of the query as it stands is the scenario's own.
-    let mut findings = inquiry.findings(Set::EMPTY, &question.whole).await?;
-    let mut rows = Vec::new();
-    if findings.has_row() {
-        let sql = report.relaxed_sql(Set::EMPTY)?;
-        searched.check(&sql, Set::EMPTY, findings.row_mut()).await?;
-        rows.push(report.explanation(
-            Set::EMPTY,
-            &written::for_today(call, found, sql).await?,
-            &findings,
-            FurtherClues::None,
-        )?);
-    } else {
-        let with_switches = relaxations.declare(&capture.declaration);
-        let mut explanations = Searcher::new(&inquiry, &question.whole, &with_switches).await?.run().await?;
-        for (set, findings) in &mut explanations.found {
-            let mut before = None;
-            if let Some(baseline) = &baseline {
-                let findings = unless_about_data(baseline.findings(*set, &question.whole).await)?;
-                before = findings.map(|findings| (&*baseline.relaxations, findings));
-            }
-            let sql = report.relaxed_sql(*set)?;
-            searched.check(&sql, *set, findings.row_mut()).await?;
-            // Terms with clues would have been too many to keep.
-            let mut on_tables = None;
-            if baseline.is_none() && !inquiry.has_clues && *set != relaxations.outermost_limit().into_iter().collect() {
-                let reading = async {
-                    let inquiry = Inquiry::over_tables(call, &asked, relaxable.clone(), &declaration).await?;
-                    Ok((inquiry.findings_among(*set, &question.whole, true).await?, inquiry.relaxations))
-                };
-                on_tables = from_tables(reading.boxed().await)?;
-            }
-            let clues = match (&before, &on_tables) {
-                (Some((relaxations, findings)), _) => FurtherClues::WithoutScenario(relaxations, findings),
-                (_, Some((findings, relaxations))) => FurtherClues::OnTables(relaxations, findings),
-                _ => FurtherClues::None,
-            };
-            rows.push(report.explanation(*set, &written::for_today(call, found, sql).await?, findings, clues)?);
-        }
-        if let Some(size) = explanations.undecided_from {
-            call.notice(report.cut_short(size, &mut rows)?);
-        }
+    let asking = Asking { call, asked: &asked, question, declaration: &declaration, values: &values };
+    let (mut rows, mut further) = asking.rows(&relaxable, &inquiry, baseline.as_ref()).await?;
+    if rows.is_empty() {
+        rows = asking.with_all_relaxable(&relaxable, &mut further).boxed().await?;
     }
     if rows.is_empty() {
-        rows.push(no_source(&inquiry, &asked, &report, question).await?);
+        rows.push(asking.no_source(&relaxable, &inquiry, further).await?);
     }
     if call.check_shows_all_rows(&found.entry).await.is_err() {
         // The row is one that the query leaves out, and the detail counts and quotes source rows.
@@ -163,35 +104,4 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
         rows.iter_mut().for_each(|row| row[3..].clone_from_slice(&withheld));
     }
     Ok(Rows::of_values(whynot::fields(), &rows))
-}
-
-/// The row for a question that no set explains.
-async fn no_source(
-    inquiry: &Inquiry<'_>,
-    asked: &Asked<'_>,
-    report: &Report<'_>,
-    question: &Question,
-) -> Result<Vec<Value>> {
-    let within = inquiry.narrowest(&question.parts)?;
-    let found = unless_about_data(inquiry.parts_found(&question.parts, within.map(|(_, part)| part)).await)?;
-    let unmet = question.parts.iter().zip(found.iter().flatten()).filter(|(_, (_, is_met))| !is_met);
-    // Outside the narrow part, the others may well be met.
-    let unmet = Vec::from_iter(unmet.map(|(part, _)| part).filter(|part| within.is_none_or(|within| within == *part)));
-    let mut further = vec![];
-    if !unmet.is_empty() {
-        let unmet = Expr::all(unmet.into_iter().map(|(_, part)| part.clone()));
-        further =
-            from_tables(trace::rows_without_partner(inquiry.call, asked, &unmet).boxed().await)?.unwrap_or_default();
-    }
-    Ok(report.no_source(found.as_deref(), within.map(|(text, _)| text.as_str()), further))
-}
-
-/// None if the pinned tables cannot add to a `detail`: they are gone, out of reach or not the user's to read, or fail.
-fn from_tables<T>(outcome: Result<T>) -> Result<Option<T>> {
-    const SPARED: [Code; 4] = [Code::UNDECLARED, Code::UNREACHABLE, Code::NOT_PERMITTED, Code::UNSUPPORTED];
-    if outcome.as_ref().is_err_and(|error| SPARED.contains(&error.code)) {
-        Ok(None)
-    } else {
-        unless_about_data(outcome)
-    }
 }

@@ -4,7 +4,7 @@
 //! question. But a row that is among the first is also among all. So sets are first tried without the limit, which is
 //! cheap and rules out most, and only those that pass are tried with it.
 
-use exact::{Expr, Result};
+use exact::{Error, Expr, Result};
 use language::Declaration;
 use whynot::{Branch, Findings, Search, Set};
 
@@ -18,6 +18,8 @@ const EXHAUSTIVE_OPERATORS: usize = 16;
 const WORK_LIMIT_TERMS: u64 = 400_000_000;
 /// While it has found nothing, it goes on this many times as long.
 const FRUITLESS_FACTOR: u64 = 4;
+/// So many failures are kept. Each may take a query to tell of.
+const FAILURES_MAX: usize = 8;
 
 /// What a search has found.
 #[derive(Default)]
@@ -26,6 +28,8 @@ pub(super) struct Explanations {
     pub found: Vec<(Set, Findings)>,
     /// If the search was cut short, the size from which on not every set was decided.
     pub undecided_from: Option<usize>,
+    /// The first few sets that might have given the row, had their queries not failed.
+    pub failed: Vec<(Set, Error)>,
 }
 
 pub(super) struct Searcher<'a> {
@@ -77,7 +81,7 @@ impl<'a> Searcher<'a> {
                 explanations.undecided_from = Some(branch.relaxed.size());
                 return Ok(explanations);
             }
-            if let Some(findings) = self.try_out(branch).await? {
+            if let Some(findings) = self.try_out(branch, &mut explanations.failed).await? {
                 self.search.explained_by(branch.relaxed);
                 explanations.found.push((branch.relaxed, findings));
             }
@@ -87,7 +91,7 @@ impl<'a> Searcher<'a> {
     }
 
     /// What the branch's set shows, if it is an explanation. If not, the search is told how to go on from it.
-    async fn try_out(&mut self, mut branch: Branch) -> Result<Option<Findings>> {
+    async fn try_out(&mut self, mut branch: Branch, failed: &mut Vec<(Set, Error)>) -> Result<Option<Findings>> {
         let (inquiry, set) = (self.inquiry, branch.relaxed);
         if !branch.is_in_envelope && !self.unlimited.is_in_envelope(inquiry, Set::EMPTY, set).await? {
             let conflict = self.unlimited.conflict(inquiry, set).await?;
@@ -106,10 +110,13 @@ impl<'a> Searcher<'a> {
         };
         if may_explain {
             inquiry.spend(cost(&inquiry.plan, inquiry.terms));
-            match unless_about_data(inquiry.findings(set, self.question).await)? {
+            let outcome = inquiry.findings(set, self.question).await;
+            let error = outcome.as_ref().err().filter(|_| failed.len() < FAILURES_MAX).cloned();
+            match unless_about_data(outcome)? {
                 Some(findings) if findings.has_row() => return Ok(Some(findings)),
                 Some(_) => {}
                 None => {
+                    failed.extend(error.map(|error| (set, error)));
                     let remedies = self.remedies().await?;
                     self.search.grow(branch, remedies);
                     return Ok(None);

@@ -164,6 +164,14 @@ impl Trials {
     }
 }
 
+/// False only if the question has no row, whichever operators are relaxed. It takes one query.
+pub(super) async fn may_have_an_answer(inquiry: &Inquiry<'_>, question: &Expr) -> Result<bool> {
+    let relaxations = &inquiry.relaxations;
+    let plan = relaxations.matching(inquiry.plan.clone(), question, ask::filtered_early);
+    let trials = Trials { cost: cost(&plan, inquiry.terms), plan, at_hand: Inputs::new(), suspects: relaxations.all() };
+    trials.is_in_envelope(inquiry, Set::EMPTY, relaxations.all()).await
+}
+
 /// About what it costs to run a plan over so many terms, in terms read.
 pub(super) fn cost(plan: &Plan, terms: u64) -> u64 {
     let mut operators = 0;

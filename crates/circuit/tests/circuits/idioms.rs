@@ -7,7 +7,7 @@ use exact::{
 };
 use rand::prelude::*;
 
-use crate::plans::{Drawer, call, int};
+use crate::plans::{Drawer, TYPES, call, int};
 
 /// Those whose equal values are identical, so that to sort by all of them leaves no tie that shows.
 fn plain(columns: &[Column]) -> Vec<Column> {
@@ -37,6 +37,12 @@ impl Drawer {
     /// A bound, a range or a rule with a wildcard. Perhaps after a key.
     fn tests(&mut self, ours: &[Column], theirs: &[Column]) -> Vec<Expr> {
         use Function::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual};
+        if let ([own, ..], [.., divisor], true) =
+            (ours, theirs, self.divides && theirs.iter().map(|it| it.ty).eq(TYPES))
+        {
+            let share = call(Function::Modulo, [(*own).into(), call(Function::Add, [(*divisor).into(), int(7)])]);
+            return vec![call(GreaterOrEqual, [share, int(self.rng.random_range(0..2))])];
+        }
         let mut on = vec![];
         on.extend(self.chance(0.4).then(|| call(Equal, [self.whole(ours, false), self.whole(theirs, false)])));
         for _ in 0..self.rng.random_range(1..3) {
@@ -194,7 +200,7 @@ impl Drawer {
         let (seed, step) = (seed.keep(first.into()), step.keep(next.into()));
         let mut rounds = Plan::recursion(seed, step, &previous, is_distinct, &mut self.fresh).unwrap();
         if let (Plan::Recursion { recursion, .. }, true) = (&mut rounds, self.chance(0.3)) {
-            recursion.give_order(&[], &mut self.fresh);
+            recursion.give_order(&[], recursion.step.clone(), &mut self.fresh);
         }
         rounds
     }

@@ -99,6 +99,17 @@ proptest! {
     }
 }
 
+#[test]
+fn a_first_match_fails_in_the_test_of_a_later_candidate() {
+    for seed in chosen(150) {
+        let mut drawer = Drawer::new(StdRng::seed_from_u64(seed));
+        drawer.divides = true;
+        let (leaves, rows) = (drawer.leaves(), drawer.table(0));
+        let open = algebra::prune(drawer.first_match(rows));
+        compare(seed, drawer, (&open, leaves), limits(Thresholds::shrunk_by([1, 1 << 20][seed as usize % 2])));
+    }
+}
+
 /// `SEEDS=10..20` runs those.
 fn chosen(count: u64) -> impl Iterator<Item = u64> {
     let seeds = std::env::var("SEEDS").unwrap_or(format!("0..{count}"));

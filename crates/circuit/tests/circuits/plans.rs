@@ -19,6 +19,8 @@ pub struct Drawer {
     pub fresh: Fresh,
     /// How many more joins may multiply the rows.
     pub fan_outs: usize,
+    /// Whether a join's conditions divide by a value of its right side, which scenarios often make zero.
+    pub divides: bool,
     rows_max: [usize; 4],
 }
 
@@ -61,7 +63,7 @@ pub fn positions() -> Vec<Column> {
 
 impl Drawer {
     pub fn new(rng: StdRng) -> Drawer {
-        Drawer { rng, fresh: Fresh::default(), fan_outs: 2, rows_max: ROWS_MAX }
+        Drawer { rng, fresh: Fresh::default(), fan_outs: 2, divides: false, rows_max: ROWS_MAX }
     }
 
     /// With several blocks of terms, and few joins that multiply them.
@@ -350,6 +352,14 @@ impl Drawer {
                     edits.inserted.entry(table.to_string()).or_default().push(rows.plan);
                 }
                 _ => edits.statements.push((table, self.statement())),
+            }
+        }
+        for table in if self.divides { 1..4 } else { 0..0 } {
+            // One row comes to match many, and another to fail.
+            for value in [self.rng.random_range(0..3), -7] {
+                let condition = call(Function::Equal, [positions()[0].into(), int(self.rng.random_range(0..6))]);
+                let edit = Edit::Update { set: vec![(6, int(value))], condition };
+                edits.statements.extend(self.chance(0.6).then_some((table, edit)));
             }
         }
         edits

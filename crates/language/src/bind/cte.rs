@@ -93,8 +93,8 @@ impl Binder<'_> {
         if let Some(itself) = cte.itself.clone() {
             return self.read_itself(name, place, itself).map(Some);
         }
-        self.switches.note_with_query(cte.position);
         let mut copy = self.builder.copy_plan(&cte.rows.plan)?;
+        self.switches.note_with_query(cte.position, &cte.rows.plan, &copy);
         let (outputs, unsteady) = (copy.columns(), unsteady_columns(&copy));
         for (column, original) in outputs.iter().zip(&cte.rows.outputs) {
             self.declarations.set(*column, self.declarations.of(&original.column.into()));

@@ -9,16 +9,16 @@ use super::Binder;
 use super::character::{TextType, comparable};
 use super::declared::Declarations;
 use super::marks::MarkedJoin;
-use super::naming::{operands_of, source_position};
-use super::nested::Padding;
+use super::naming::{item_position, operands_of, source_position};
 use super::order::Consumer;
 use super::query::rename;
 use super::relax::{Conjunct, InnerJoin, KeyEqualities, key_equalities, movable};
-use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find};
+use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find, pad};
 use super::series::GENERATE_SERIES;
 use super::sets::{returns_parts, returns_records};
 use super::typing::{Typing, common_type};
 use crate::build::decorrelate::{Decorrelator, depends};
+use crate::build::inherit::{Order, nested_loop_side};
 use crate::limits::{MAX_RELATIONS, too_complex};
 use crate::seal::is_sealed;
 use crate::syntax::answer_name;
@@ -61,8 +61,10 @@ impl Binder<'_> {
 
         let mut items = items.into_iter();
         let mut plan = items.next().unwrap_or_else(Plan::unit);
+        let written = Vec::from_iter(conjuncts.iter().map(|conjunct| conjunct.bound.clone()));
         for item in select.from.iter().skip(1) {
             let right = items.next().expect("each item has a plan");
+            let right = self.in_its_order(&plan, (right, &item.relation), &written);
             let position = source_position(&item.relation);
             if self.marking.is_some() {
                 let keys = key_equalities(&mut conjuncts, &plan, &right, items.as_slice(), &self.subqueries);
@@ -72,11 +74,8 @@ impl Binder<'_> {
                 continue;
             }
             let keys = self.switches.take_keys(&mut conjuncts, &plan, &right, items.as_slice(), &self.subqueries);
-            (plan, _) = self.switches.inner_join(
-                &mut self.builder,
-                InnerJoin { left: plan, right, position, keys },
-                &mut self.paddings,
-            )?;
+            let join = InnerJoin { left: plan, right, item: &item.relation, keys };
+            (plan, _) = self.switches.inner_join(&mut self.builder, join, &mut [])?;
         }
         conditions.extend(self.filters(conjuncts, OperatorKind::Where));
         let plan = self.subqueries.filter(&mut self.builder, plan, conditions)?;
@@ -94,8 +93,13 @@ impl Binder<'_> {
         self.scopes.enter(Scope::default(), Clause::Row("FROM"));
         for item in from {
             self.scopes.enter(scope, Clause::Lateral);
-            let (plan, names) =
+            let (mut plan, mut names) =
                 self.joined(item, MovedConjuncts { padded: !items.is_empty(), to_where: conditions })?;
+            if let Some(notes) = self.switches.notes().filter(|_| !items.is_empty()) {
+                notes.after_commas.extend(names.relations.iter().map(|relation| relation.name.position));
+                // The comma may become a left join, but that is made only after the select list has been bound.
+                pad(&mut names.relations, &mut plan, &[], &mut self.builder);
+            }
             scope = self.scopes.leave().scope;
             scope.append(names)?;
             items.push(plan);
@@ -114,7 +118,11 @@ impl Binder<'_> {
             use JoinOperator::{FullOuter, Right, RightOuter};
             joins.iter().any(|join| matches!(join.join_operator, Right(_) | RightOuter(_) | FullOuter(_)))
         };
+        let is_first = !moved.padded;
         let (mut plan, mut scope) = self.source(&item.relation, moved.further(pads_left(&item.joins)))?;
+        if let Some(notes) = self.switches.notes().filter(|_| is_first && Order::of(&plan).shows()) {
+            notes.ordered_items.extend(item_position(&item.relation));
+        }
         for (index, join) in item.joins.iter().enumerate() {
             self.scopes.enter(scope, Clause::Lateral);
             let right = self.source(&join.relation, moved.further(true))?;
@@ -268,8 +276,8 @@ impl Binder<'_> {
         right: (Plan, Scope),
         moved: MovedConjuncts,
     ) -> Result<(Plan, Scope)> {
-        let ((left, mut scope), (right, right_scope)) = (left, right);
-        let (kept, constraint) = kind_of(join)?;
+        let ((mut left, mut scope), (mut right, right_scope)) = (left, right);
+        let ((kept, constraint), first_of_right) = (kind_of(join)?, scope.relations.len());
         let mut from_right = Vec::new();
         let (keys, others) = match constraint {
             Some(JoinConstraint::On(condition)) => {
@@ -291,23 +299,30 @@ impl Binder<'_> {
             }
         };
         let position = source_position(&join.relation);
+        let on = match &keys {
+            KeyEqualities::Written(keys) => keys.iter().chain(&others).map(|conjunct| conjunct.bound.clone()).collect(),
+            KeyEqualities::Using(_, on) => on.clone(),
+        };
+        let (of_left, of_right) = scope.relations.split_at_mut(first_of_right);
+        match kept {
+            Preserved::Neither | Preserved::Left => right = self.in_its_order(&left, (right, &join.relation), &on),
+            Preserved::Right => _ = pad(of_left, &mut left, &on, &mut self.builder),
+            Preserved::Both => _ = pad(of_left, &mut left, &[], &mut self.builder),
+        }
+        if matches!(kept, Preserved::Left | Preserved::Both) {
+            pad(of_right, &mut right, if kept == Preserved::Left { &on } else { &[] }, &mut self.builder);
+        }
         if self.marking.is_some() {
             let conditions = if others.is_empty() { keys } else { KeyEqualities::Written(others) };
             let sides = if kept == Preserved::Right { [&right, &left] } else { [&left, &right] };
             let on = self.marked_conditions(MarkedJoin { sides, position, conditions, scope: &scope });
             return Ok((self.whole_join(left, kept, right, on)?, scope));
         } else if kept != Preserved::Neither {
-            let on = match keys {
-                KeyEqualities::Written(keys) => keys.into_iter().chain(others).map(|conjunct| conjunct.bound).collect(),
-                KeyEqualities::Using(_, on) => on,
-            };
             return Ok((self.whole_join(left, kept, right, on)?, scope));
         }
-        let (plan, switch) = self.switches.inner_join(
-            &mut self.builder,
-            InnerJoin { left, right, position, keys },
-            &mut self.paddings,
-        )?;
+        let join = InnerJoin { left, right, item: &join.relation, keys };
+        let (plan, switch) =
+            self.switches.inner_join(&mut self.builder, join, &mut scope.relations[first_of_right..])?;
         // A relaxed join is a left one, which shows its left side.
         for ((place, of_left), switch) in from_right.into_iter().cartesian_product(&switch) {
             let value = &mut scope.columns[place].1;
@@ -320,6 +335,15 @@ impl Binder<'_> {
             moved.to_where.extend(in_where);
         }
         Ok((self.subqueries.filter(&mut self.builder, plan, conditions)?, scope))
+    }
+
+    /// The right side of a join with these conditions, whose order the join hands on if PostgreSQL's must.
+    fn in_its_order(&mut self, left: &Plan, (right, item): (Plan, &TableFactor), conditions: &[Expr]) -> Plan {
+        let right = nested_loop_side(left, right, conditions);
+        if let Some(notes) = self.switches.notes().filter(|_| Order::of(&right).is_nested) {
+            notes.ordered_items.extend(item_position(item));
+        }
+        right
     }
 
     /// A join that tests all its conditions itself.
@@ -339,11 +363,6 @@ impl Binder<'_> {
         if let Some(folded) = &mut self.folded_cases {
             [&right].into_iter().chain((kept == Preserved::Both).then_some(&left)).for_each(|side| folded.pad(side));
         }
-        self.paddings.extend(match kept {
-            Preserved::Neither => vec![],
-            Preserved::Both => vec![Padding::of(&left, &[]), Padding::of(&right, &[])],
-            _ => vec![Padding::of(&right, &on)],
-        });
         self.subqueries.attach_to_sides(&mut self.builder, &mut left, &mut right, &mut on)?;
         match kept {
             Preserved::Both if depends(&right, &left.columns()) => {

@@ -15,6 +15,7 @@ use super::scope::{Clause, Columns, Scope};
 use super::typing::Operand;
 use crate::build::decorrelate::{Decorrelator, SubqueryKind};
 use crate::build::expr::{is_null, not};
+use crate::build::inherit::nested_loop_side;
 use crate::function::{CARRIERS, DEFINITION, WITHHELD};
 use crate::{FunctionParameter, Name, Returns, Signature, parse};
 
@@ -402,6 +403,7 @@ impl Binder<'_> {
         let mut plan = rows.plan;
         if let Some(first) = first {
             let first = first.filter(values.into_iter().filter(|_| is_strict).map(is_null).map(not).collect());
+            plan = nested_loop_side(&first, plan, &[]);
             plan = Decorrelator::new(&mut self.builder).dependent_join(first, JoinKind::Inner, plan, vec![])?;
         }
         let columns = self.builder.materialize(&mut plan, results);

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use exact::Expr;
+use itertools::Itertools;
 use sqlparser::ast::{self, JoinOperator, TableFactor, TableWithJoins};
 
 use super::naming::{item_position, star_position};
-use super::scope::Scope;
+use super::scope::{Relation, Scope};
 use crate::relaxable::{NewNames, Notes};
 use crate::syntax::start;
 
@@ -20,6 +21,8 @@ pub(super) struct Items<'a> {
     names: Vec<Option<u32>>,
     /// Where each alias is that names its columns by place, with the places in `names` of the items that it hides.
     aliases: Vec<(u32, Range<usize>)>,
+    /// The places in `names` of those whose rows have an order that the `SELECT` inherits.
+    ordered: BTreeSet<usize>,
     /// The places in `names` of those that are to be numbered.
     numbered: BTreeSet<usize>,
     is_renamed: bool,
@@ -32,15 +35,23 @@ impl<'a> Items<'a> {
             new_names: notes.new_names.clone(),
             names: Vec::new(),
             aliases: Vec::new(),
+            ordered: BTreeSet::new(),
             numbered: BTreeSet::new(),
             is_renamed: false,
         };
         let is_named = |at: u32| {
             notes.stars.iter().any(|(star, _)| *star == at) || notes.outer_stars.iter().any(|(star, _)| *star == at)
         };
-        if select.projection.iter().filter_map(star_position).all(is_named) {
-            select.from.iter().for_each(|item| items.add(item));
+        let is_whole = |at: u32| notes.whole_rows.iter().any(|(own, _)| *own == at);
+        // A whole row has its fields under their own names, and a function's value is no row.
+        let is_fixed = |it: &Relation| {
+            is_whole(it.name.position) && (it.is_scalar || it.distinct_names(&notes.new_names).is_some())
+        };
+        if select.projection.iter().filter_map(star_position).all(is_named) && !scope.relations.iter().any(is_fixed) {
+            select.from.iter().for_each(|item| items.add(item, &is_whole));
         }
+        items.ordered =
+            items.names.iter().positions(|at| at.is_some_and(|at| notes.ordered_items.contains(&at))).collect();
         // A table that is numbered loses its schema.
         for name in &mut items.names {
             name.take_if(|at| notes.namesakes.contains(at) || scope.has_namesake(*at));
@@ -48,7 +59,7 @@ impl<'a> Items<'a> {
         items
     }
 
-    fn add(&mut self, item: &TableWithJoins) {
+    fn add(&mut self, item: &TableWithJoins, is_whole: &dyn Fn(u32) -> bool) {
         // A right join is a left one with its sides changed over.
         let mut sources = vec![&item.relation];
         for join in &item.joins {
@@ -57,9 +68,13 @@ impl<'a> Items<'a> {
         }
         for source in sources {
             match source {
+                // A number inside the parenthesis would become a field of its row.
+                TableFactor::NestedJoin { alias: Some(alias), .. } if is_whole(start(alias.name.span)) => {
+                    self.names.push(None)
+                }
                 TableFactor::NestedJoin { table_with_joins, alias } => {
                     let first = self.names.len();
-                    self.add(table_with_joins);
+                    self.add(table_with_joins, is_whole);
                     if let Some(alias) = alias.as_ref().filter(|alias| self.names_by_place(alias)) {
                         self.aliases.push((start(alias.name.span), first..self.names.len()));
                     }
@@ -75,9 +90,10 @@ impl<'a> Items<'a> {
         !alias.columns.is_empty() || own.any(|relation| relation.distinct_names(&self.new_names).is_some())
     }
 
-    /// The column that numbers the rows of the item whose order the `SELECT` inherits.
-    pub fn number_leading(&mut self) -> Option<String> {
-        self.number(0)
+    /// The columns that number the rows of the first item and, `with_runs`, of all up to the last whose order the `SELECT` inherits.
+    pub fn number_ordered(&mut self, with_runs: bool) -> Vec<String> {
+        let last = self.ordered.last().copied().filter(|_| with_runs).unwrap_or(0);
+        (0..=last).map_while(|place| self.number(place)).collect()
     }
 
     /// A column for each item that numbers its rows.
@@ -106,6 +122,9 @@ impl<'a> Items<'a> {
         notes.joins_numbered_rows |= !self.numbered.is_empty() && self.names.len() > 1;
         let number_of = |place| self.new_names.number(place);
         notes.numbered.extend(self.numbered.iter().filter_map(|place| Some((self.names[*place]?, number_of(*place)))));
+        for at in self.numbered.difference(&self.ordered).filter_map(|place| self.names[*place]) {
+            notes.unordered_items.push((at, self.scope.spelled_columns(at, &self.new_names)));
+        }
         for (alias, hidden) in self.aliases {
             let numbers: Vec<_> = self.numbered.range(hidden).copied().map(number_of).collect();
             notes.leading_numbers.extend((!numbers.is_empty()).then_some((alias, numbers)));

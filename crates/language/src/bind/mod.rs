@@ -191,10 +191,10 @@ pub struct Binder<'a> {
     complexity: Complexity,
     /// Whether it binds only to learn the types of placeholders: see [`rehearsal`].
     is_rehearsal: bool,
+    /// See [`Binder::relaxing_all`].
+    relaxes_all: bool,
     lost: shown::Lost,
     volatility: inline::Volatility,
-    /// Those of the outer joins so far.
-    paddings: Vec<nested::Padding>,
     reporter: report::Reporter,
 }
 
@@ -231,9 +231,9 @@ impl<'a> Binder<'a> {
             written_costs: WrittenCosts::default(),
             complexity: Complexity::default(),
             is_rehearsal: false,
+            relaxes_all: false,
             volatility: inline::Volatility::default(),
             lost: shown::Lost::default(),
-            paddings: Vec::new(),
             reporter: report::Reporter::default(),
         }
     }

@@ -60,7 +60,11 @@ pub(crate) fn position(mut expr: &Expr) -> Option<u32> {
 }
 
 pub(crate) fn query_position(query: &ast::Query) -> Option<u32> {
-    match first_body(query) {
+    body_position(&query.body)
+}
+
+pub(crate) fn body_position(body: &SetExpr) -> Option<u32> {
+    match first_body(body) {
         SetExpr::Select(select) => Some(start(select.select_token.0.span)),
         SetExpr::Values(values) => Some(start(values.rows.first()?.opening_token.0.span)),
         _ => None,
@@ -127,8 +131,7 @@ pub(crate) fn star_position(item: &ast::SelectItem) -> Option<u32> {
 }
 
 /// The leftmost `SELECT` or `VALUES`.
-fn first_body(query: &ast::Query) -> &SetExpr {
-    let mut body = &*query.body;
+fn first_body(mut body: &SetExpr) -> &SetExpr {
     loop {
         body = match body {
             SetExpr::Query(query) => &query.body,

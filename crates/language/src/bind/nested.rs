@@ -1,7 +1,6 @@
 //! The syntax of JSON and arrays: operators, `ARRAY`, subscripts, and rows that are taken whole.
 
-use algebra::Plan;
-use exact::{Code, Coercion, Column, Columns, Error, Expr, Function, Result, Type, Value};
+use exact::{Code, Coercion, Error, Expr, Function, Result, Type, Value};
 use sqlparser::ast::{self, AccessExpr, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Subscript};
 
 use super::Binder;
@@ -10,7 +9,7 @@ use super::call::plain_arguments;
 use super::naming::unparenthesized;
 use super::scope::CHECK;
 use super::typing::Operand;
-use crate::build::expr::{is_null, never_null_in, not};
+use crate::build::expr::{is_null, not};
 use crate::syntax::start;
 
 pub(super) fn operator(op: &BinaryOperator) -> Option<Function> {
@@ -77,26 +76,6 @@ pub(super) fn check_comparable(ty: Type) -> Result<()> {
         format!("could not identify an equality or ordering operator for type {ty}"),
     )
     .with_hint("Cast it to jsonb or to text."))
-}
-
-/// The columns that an outer join may pad with NULLs, and one of them that is NULL only then, if it is known to have one.
-pub(super) struct Padding {
-    columns: Columns,
-    witness: Option<Column>,
-}
-
-impl Padding {
-    /// That of a side which has such a `witness`.
-    pub fn known_by(witness: Column, columns: &[Column]) -> Padding {
-        Padding { columns: columns.iter().copied().collect(), witness: Some(witness) }
-    }
-
-    /// That of a side whose rows, where they are there, pass these conditions.
-    pub fn of(side: &Plan, conditions: &[Expr]) -> Padding {
-        let columns = side.columns();
-        let witness = conditions.iter().find_map(|condition| never_null_in(condition, &columns));
-        Padding { columns: columns.into_iter().collect(), witness }
-    }
 }
 
 impl Binder<'_> {
@@ -264,20 +243,12 @@ impl Binder<'_> {
                 .with_hint("It would miss the columns that are added later. Name the columns."));
         }
         let fields = self.scopes.qualified(path)?.clone();
+        self.switches.note_fields(self.scopes.relation(path)?, &fields);
         if self.scopes.relation(path)?.is_scalar {
             self.scopes.mention(&fields[0].1, start(path[0].span));
             return Ok(fields[0].1.clone());
         }
-        let read: Columns = fields.iter().flat_map(|(_, value)| value.columns()).collect();
-        let paddings = self.paddings.iter().filter(|padding| !padding.columns.is_disjoint(&read));
-        // The innermost join comes first, and its witness is NULL wherever a later one pads it too.
-        let witness = paddings.map(|padding| padding.witness).next().map(|witness| {
-            witness.ok_or_else(|| {
-                Error::unsupported("a whole row from this kind of outer join")
-                    .with_hint("Make the JSON in a subquery, and join that.")
-            })
-        });
-        let witness = witness.transpose()?.map(Expr::from);
+        let witness = self.scopes.relation(path)?.presence.map(Expr::from);
         let at = start(path[0].span);
         fields.iter().map(|(_, value)| value).chain(&witness).for_each(|value| self.scopes.mention(value, at));
         let row = self.json_of_fields(fields, ty)?;

@@ -12,8 +12,9 @@ use super::nested::check_comparable;
 use super::query::BoundQuery;
 use super::scope::{Clause, Scope};
 use super::select::Target;
+use crate::OperatorKind;
 use crate::build::expr::{bigint, boolean_call, canonical, is_null};
-use crate::build::inherit::{Twins, inherited_order, is_listed, is_sorted, limit_branches};
+use crate::build::inherit::{Order, Origin, Twins, is_listed, is_sorted, limit_branches, order_for_reader};
 use crate::build::window::{OrderItem, WindowKeys};
 use crate::limits::{MAX_COLUMNS, too_complex};
 
@@ -55,9 +56,13 @@ impl<'q> OrderAndLimit<'q> {
 
     /// Whether it has no order of its own, and the one in which these rows come shows in the result.
     fn inherits_order(&self, rows: &Plan) -> bool {
+        let order = Order::of(rows);
+        // A series over a table gives its runs in order as it streams, and a client may be given any of those.
+        let is_streamed =
+            self.consumer == Consumer::Client && order.origin == Origin::Nothing && !order.is_through_a_join;
         match self.order.is_empty() {
-            true if self.limits() => is_sorted(rows) || is_listed(rows),
-            true => self.consumer != Consumer::Query && is_sorted(rows),
+            true if self.limits() => order.shows() && !is_streamed,
+            true => self.consumer != Consumer::Query && order.origin == Origin::Sort,
             false => false,
         }
     }
@@ -72,7 +77,7 @@ impl<'q> OrderAndLimit<'q> {
 
     /// Whether a query further out may take these rows in the order in which they are listed.
     pub fn hands_on_list(&self, rows: &Plan) -> bool {
-        self.is_empty() && self.consumer == Consumer::Query && is_listed(rows) && !is_sorted(rows)
+        self.is_empty() && self.consumer == Consumer::Query && is_listed(rows)
     }
 
     /// Its items, as an order of the columns at the `places` that they name.
@@ -183,7 +188,7 @@ impl Binder<'_> {
         places: &[usize],
         tail: &OrderAndLimit,
     ) {
-        let inherits = is_sorted(plan) || (places.is_empty() && is_listed(plan));
+        let inherits = decides_picks(plan, places);
         if let Some(notes) = self.switches.notes()
             && !(inherits || on.iter().all(|place| places.contains(place)))
             && (places.is_empty() || !tail.limits())
@@ -192,10 +197,11 @@ impl Binder<'_> {
         }
     }
 
-    /// Of the rows that agree on the columns at the places `on`, keeps the first in the order of those at `places`.
+    /// Of the rows that agree on the columns at the places `on`, keeps the first in the order of those at `places`. The `SELECT` is `at`
+    /// this position.
     pub(super) fn distinct_on(
         &mut self,
-        plan: Plan,
+        (plan, at): (Plan, u32),
         columns: &[Column],
         width: usize,
         on: &[usize],
@@ -213,11 +219,13 @@ impl Binder<'_> {
         let partition = on.iter().map(|place| columns[*place].into()).collect();
         let mut keys = WindowKeys { partition, order: tail.items(columns, places).split_off(leading) };
         // Ties are broken as relaxed SQL spells it out, unless a query further in has asked for an order.
-        if keys.order.is_empty() && !places.is_empty() && !is_sorted(&plan) {
+        if keys.order.is_empty() && !places.is_empty() && !decides_picks(&plan, places) {
             keys.order = self.tie_breakers_among(&plan, &columns[..width]);
         }
         let (plan, number) = self.builder.ranked(plan, WindowFunction::RowNumber, &keys, columns)?;
-        Ok(plan.filter(vec![boolean_call(Function::LessOrEqual, vec![number.into(), bigint(1)])]))
+        let is_first = boolean_call(Function::LessOrEqual, vec![number.into(), bigint(1)]);
+        let switch = self.switches.removal(OperatorKind::DistinctOn, Some(at), "DISTINCT ON");
+        Ok(plan.filter(vec![Expr::any(switch.into_iter().chain([is_first]))]))
     }
 
     fn tie_breakers_among(&self, plan: &Plan, columns: &[Column]) -> Vec<OrderItem> {
@@ -246,7 +254,8 @@ impl Binder<'_> {
             if tail.consumer == Consumer::Client && tail.count.is_some() && tail.offset.is_none() {
                 limit_branches(&mut plan, &count);
             }
-            keys = inherited_order(&mut plan, Twins::Together, &mut self.builder);
+            let read = columns.iter().copied().collect();
+            keys = order_for_reader(&mut plan, read, Twins::Together, &mut self.builder);
         }
         if is_inherited || !order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
             let others = self.tie_breakers_among(&plan, &columns[..width]);
@@ -328,6 +337,12 @@ impl Binder<'_> {
         };
         Err(blame(written)(error))
     }
+}
+
+/// Whether a `DISTINCT ON` that is sorted by the targets at these places takes the first of tied rows as they come.
+pub(super) fn decides_picks(rows: &Plan, sorted_by: &[usize]) -> bool {
+    let order = Order::of(rows);
+    order.origin == Origin::Sort || order.has_runs || (sorted_by.is_empty() && order.shows())
 }
 
 /// The value, in the direction that the item gives.

@@ -14,7 +14,7 @@ use sqlparser::ast::{self, helpers::attached_token::AttachedToken};
 
 use super::items::Items;
 use super::scope::Scope;
-use crate::relaxable::{Notes, TieBreakers};
+use crate::relaxable::{Notes, TieBreakers, digest_of};
 use crate::syntax::start;
 use crate::{Name, parse};
 
@@ -36,12 +36,16 @@ pub(super) struct BoundSelect<'a> {
     pub scope: &'a Scope,
     /// The keys by which windows take rows in the order that those inherit.
     pub inherited: &'a Columns,
+    /// Those that tell apart the rows which runs are made from, each with the column that it is, or is the digest of.
+    pub identities: &'a [(Column, Column)],
     /// The output columns of the subqueries that PostgreSQL pulls up.
     pub pullable: &'a Columns,
     /// Whether it has to be sorted in that order: for a `DISTINCT ON`, or since a join may lose it.
     pub picks_inherited: bool,
     /// Whether it has to be if a query further out turns out to inherit an order.
     pub may_pick_inherited: bool,
+    /// Whether its select list has one.
+    pub has_series: bool,
     /// Its number of columns.
     pub width: usize,
 }
@@ -133,7 +137,7 @@ impl Peers {
     /// Notes, for each call whose result depends on the order of peers, as much of that order as can be written. Tells
     /// whether that relies on the order in which the rows of `FROM` come. What only an outer query may need goes to `spare`.
     pub fn spell_out(mut self, bound: BoundSelect, notes: &mut Notes, spare: &mut Notes) -> bool {
-        let BoundSelect { select, plan, scope, inherited, .. } = bound;
+        let BoundSelect { select, plan, scope, inherited, identities, .. } = bound;
         let mut items = Items::of(select, scope, notes);
         let calls = std::mem::take(&mut self.calls);
         let windows: Vec<_> = calls.iter().filter_map(|call| Some((call, window_of(call.stand_in, plan)?))).collect();
@@ -149,14 +153,21 @@ impl Peers {
             let is_argument =
                 |key: Column| window.calls.iter().any(|(_, call)| call.arguments.contains(&Expr::from(key)));
             let mut keys = Vec::new();
-            for key in &window.tie_breakers {
-                if let Some(expr) = self.spelled(&key.column.into(), scope, &mut items) {
+            let identity_of = |key: &SortKey| identities.iter().find(|(own, _)| *own == key.column);
+            for (place, key) in window.tie_breakers.iter().enumerate() {
+                let spelled = match identity_of(key) {
+                    Some(identity) => self.spelled_identity(*identity, scope, &mut items),
+                    None => self.spelled(&key.column.into(), scope, &mut items),
+                };
+                let is_in_run = || window.tie_breakers[place..].iter().all(|key| identity_of(key).is_none());
+                if let Some(expr) = spelled {
                     keys.push(directed(expr, key));
                 } else if inherited.contains(&key.column)
-                    && let Some(number) = items.number_leading()
+                    && let numbers = items.number_ordered(is_in_run())
+                    && !numbers.is_empty()
                 {
                     relies_on_order = true;
-                    keys.push(ascending(identifier(number)));
+                    keys.extend(numbers.into_iter().map(identifier).map(ascending));
                 } else if !is_argument(key.column) {
                     // An argument is computed from earlier keys, and breaks no tie that they leave.
                     break;
@@ -180,11 +191,15 @@ impl Peers {
         let at = start(select.select_token.0.span);
         let notes = if bound.may_pick_inherited { spare } else { notes };
         if (bound.picks_inherited || bound.may_pick_inherited)
-            && let Some(number) = items.number_leading()
+            && let numbers = items.number_ordered(true)
+            && !numbers.is_empty()
         {
             relies_on_order |= bound.picks_inherited;
-            notes.numbered_picks.push((at, number));
-            notes.unordered_picks.push((at, bound.width));
+            // A sort would leave a series' rows tied. Without one, they come in the order in which the items are numbered.
+            if !bound.has_series {
+                notes.numbered_picks.push((at, numbers));
+                notes.unordered_picks.push((at, bound.width));
+            }
         }
         items.note(at, notes);
         relies_on_order
@@ -195,6 +210,13 @@ impl Peers {
         match self.is_grouped {
             true => self.keys.iter().filter_map(|(key, _)| self.spelled(&(*key).into(), scope, items)).collect(),
             false => items.number_all().into_iter().map(identifier).collect(),
+        }
+    }
+
+    fn spelled_identity(&self, (key, column): (Column, Column), scope: &Scope, items: &mut Items) -> Option<ast::Expr> {
+        match key == column {
+            true => self.spelled(&column.into(), scope, items),
+            false => Some(identifier(digest_of(&scope.spelled(&column.into(), &mut |_| true)?))),
         }
     }
 

@@ -8,15 +8,16 @@ use super::Binder;
 use super::character::TextType;
 use super::declared::Declared;
 use super::folded_case::Limit;
+use super::naming::body_position;
 use super::nested::check_comparable;
 use super::order::{Consumer, OrderAndLimit};
 use super::scope::{Clause, Columns, Scope};
 use super::typing::{Operand, Untyped};
-use crate::build::inherit::{is_listed, is_sorted};
+use crate::build::inherit::Order;
 use crate::build::set::SetOperation;
 use crate::limits::{MAX_COLUMNS, MAX_PLAN_DEPTH, too_complex};
 use crate::syntax::start;
-use crate::truncated;
+use crate::{OperatorKind, truncated};
 
 /// A query's result. The plan has exactly the outputs' columns, in order.
 pub(super) struct BoundQuery {
@@ -75,8 +76,8 @@ impl Binder<'_> {
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let left = self.branch(left)?;
-                let right = self.branch(right)?;
-                self.set_operation(left, *op, *set_quantifier, right)
+                let (at, right) = (body_position(right), self.branch(right)?);
+                self.set_operation(left, (*op, at), *set_quantifier, right)
             }
             _ => Err(Error::unsupported("a statement other than SELECT or VALUES inside a query")),
         }
@@ -86,18 +87,18 @@ impl Binder<'_> {
     fn branch(&mut self, body: &SetExpr) -> Result<BoundQuery> {
         let rows = self.body(body)?;
         if let SetExpr::Select(select) = body
-            && !is_sorted(&rows.plan)
-            && !is_listed(&rows.plan)
+            && !Order::of(&rows.plan).shows()
         {
             self.switches.note_branch(start(select.select_token.0.span), rows.outputs.len());
         }
         Ok(rows)
     }
 
+    /// The operator comes with the position of its right side.
     pub(super) fn set_operation(
         &mut self,
         left: BoundQuery,
-        op: SetOperator,
+        (op, at): (SetOperator, Option<u32>),
         quantifier: SetQuantifier,
         right: BoundQuery,
     ) -> Result<BoundQuery> {
@@ -132,7 +133,9 @@ impl Binder<'_> {
             |outputs: (&Output, &Output)| TextType::common(&<[_; 2]>::from(outputs).map(|it| self.text_type_of(it)));
         let text_types: Vec<_> = left.outputs.iter().zip(&right.outputs).map(common).collect();
         let sides = self.align([left, right], &op.to_string())?;
-        let plan = self.builder.set_operation(operation, all, sides)?;
+        let at = at.filter(|_| operation != SetOperation::Union);
+        let switch = self.switches.removal(OperatorKind::SetOperation, at, &op.to_string());
+        let plan = self.builder.set_operation((operation, all), sides, switch)?;
         if !all || operation != SetOperation::Union {
             plan.columns().iter().try_for_each(|column| check_comparable(column.ty))?;
         }

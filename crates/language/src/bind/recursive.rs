@@ -132,7 +132,7 @@ impl Binder<'_> {
         self.ctes.redefine(place, Itself::LastRound(last));
         let step = self.in_step(|binder| binder.body(step))?;
         if !step.plan.sources().contains(&source) {
-            return Ok((self.set_operation(seed, SetOperator::Union, quantifier, step)?, false));
+            return Ok((self.set_operation(seed, (SetOperator::Union, None), quantifier, step)?, false));
         } else if step.outputs.len() != columns.len() {
             return Err(Error::new(Code::SYNTAX, "each UNION query must have the same number of columns"));
         }

@@ -3,22 +3,22 @@
 //! The rest of the binder passes every conjunct, inner join and limit through here. Unless a relaxable query is being
 //! bound, each comes back as it was.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use algebra::{JoinKind, Plan};
 use exact::{Code, Column, Columns, Error, Expr, Function, Result, Type};
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
-use super::naming::{position, unparenthesized};
-use super::nested::Padding;
+use super::naming::{item_name, position, source_position, unparenthesized};
 use super::peers::{BoundSelect, Peers};
-use super::scope::Scopes;
-use crate::build::PlanBuilder;
-use crate::build::decorrelate::Decorrelator;
-use crate::build::expr::{boolean_call, is_null, never_null_in, not};
+use super::scope::{self, Relation, Scopes, pad};
+use crate::build::decorrelate::{Decorrelator, depends};
+use crate::build::expr::{boolean_call, is_null, not};
 use crate::build::subqueries::Subqueries;
+use crate::build::{PlanBuilder, defined_in};
 use crate::limits::{MAX_OPERATORS, MAX_PARSER_DEPTH, too_complex};
+use crate::mention::name_behind_alias;
 use crate::relaxable::{NewNames, Notes};
 use crate::stored_literal::with_plain_literals;
 use crate::syntax::start;
@@ -31,6 +31,8 @@ pub(super) struct Switches(Option<Relaxing>);
 struct Relaxing {
     /// The number of the first operator's parameter.
     first_switch: usize,
+    /// See [`Binder::relaxing_all`].
+    relaxes_all: bool,
     /// What `EXCEPT` lists, and whether the query has it.
     pins: Vec<(Name, bool)>,
     /// Whether a pinned conjunct is being bound. To relax anything in its subqueries would relax it.
@@ -41,6 +43,8 @@ struct Relaxing {
     /// The positions of the `WITH` queries that pinned conjuncts are known to read.
     pinned_queries: BTreeSet<u32>,
     found: Vec<(Operator, OperatorLabel)>,
+    /// For each column in a use of a `WITH` query, the one that it is a copy of.
+    originals: BTreeMap<Column, Column>,
     /// The position and width of each branch of a set operation, until something is found to inherit an order.
     branches: Vec<(u32, usize)>,
     /// Likewise, what sorts each subquery that has joined listed rows.
@@ -66,8 +70,8 @@ pub(super) struct Conjunct<'q> {
 pub(super) struct InnerJoin<'q> {
     pub left: Plan,
     pub right: Plan,
-    /// Where the joined table is written.
-    pub position: Option<u32>,
+    /// The joined table, as it is written.
+    pub item: &'q ast::TableFactor,
     pub keys: KeyEqualities<'q>,
 }
 
@@ -119,6 +123,13 @@ impl Binder<'_> {
         bound
     }
 
+    /// A binder whose relaxable queries have a switch on all else that removes rows too: on `DISTINCT ON`, on `EXCEPT`, and on a join
+    /// without keys to a side that is empty for all rows or for none. A capture keeps no terms for those.
+    pub fn relaxing_all(mut self) -> Self {
+        self.relaxes_all = true;
+        self
+    }
+
     /// The query of a capture, bound again with switches.
     pub(super) fn relaxable(&mut self, text: &str, pins: &[Name], tables: &[&Table]) -> Result<Relaxable> {
         let tree = parse::query(text)?;
@@ -132,6 +143,7 @@ impl Binder<'_> {
         let notes = Notes { new_names: NewNames::besides(&Vec::from_iter(columns.chain([text]))), ..Notes::default() };
         self.switches.0 = Some(Relaxing {
             first_switch,
+            relaxes_all: self.relaxes_all,
             pins: pins
                 .iter()
                 .map(|pin| (Name { text: crate::without_definitions(pin.text.clone()), ..*pin }, false))
@@ -140,6 +152,7 @@ impl Binder<'_> {
             last_round: None,
             pinned_queries: BTreeSet::new(),
             found: Vec::new(),
+            originals: BTreeMap::new(),
             branches: Vec::new(),
             joined_lists: Notes::default(),
             peers: Vec::new(),
@@ -159,7 +172,11 @@ impl Binder<'_> {
             self.start_again(typing.clone(), Some(first_switch));
         };
         self.subqueries.first_switch = None;
-        let Relaxing { pins, found, mut wording, .. } = self.switches.0.take().expect("it was set above");
+        let Relaxing { pins, found, originals, mut wording, .. } = self.switches.0.take().expect("it was set above");
+        for (key, column) in &self.builder.identities {
+            let copies = std::iter::successors(Some(column), |copy| originals.get(copy));
+            wording.notes.identities.extend(copies.map(|own| (*own, key != column)));
+        }
         (wording.notes.dates, wording.notes.stored_moments) = (self.typing.dates, self.typing.stored_moments.clone());
 
         let spellings = || found.iter().flat_map(|(_, label)| label.spellings()).collect::<Vec<_>>().join("; ");
@@ -192,11 +209,11 @@ impl Switches {
         *wording = Wording { text, arguments, now, notes, ..Wording::default() };
     }
 
-    /// Notes that the `WITH` query at this position is read.
-    pub(super) fn note_with_query(&mut self, at: u32) {
-        if let Some(relaxing) = self.0.as_mut().filter(|relaxing| relaxing.is_in_pinned) {
-            relaxing.pinned_queries.insert(at);
-        }
+    /// Notes that the `WITH` query at this position is read, by a copy of its plan.
+    pub(super) fn note_with_query(&mut self, at: u32, original: &Plan, copy: &Plan) {
+        let Some(relaxing) = &mut self.0 else { return };
+        relaxing.pinned_queries.extend(relaxing.is_in_pinned.then_some(at));
+        relaxing.originals.extend(defined_in(copy).into_iter().zip(defined_in(original)));
     }
 
     pub(super) fn note_last_round(&mut self, columns: &[Column]) {
@@ -290,9 +307,21 @@ impl Switches {
         }
     }
 
-    /// Notes what a column's name in an `ON` means, in case its conjunct moves to where more names are in sight.
+    /// Notes that a relation's row is taken whole, with these fields.
+    pub(super) fn note_fields(&mut self, relation: &Relation, fields: &scope::Columns) {
+        if let Some(notes) = self.notes() {
+            notes.whole_rows.push((relation.name.position, fields.iter().map(|(name, _)| name.clone()).collect()));
+        }
+    }
+
+    /// Notes what a column's name means: in case its item is numbered, or its conjunct moves from an `ON` to where more names are in sight.
     pub(super) fn note_name(&mut self, path: &[ast::Ident], value: &Expr, scopes: &Scopes) {
         let Some(Relaxing { wording, .. }) = &mut self.0 else { return };
+        if let ([name], Ok(relation @ Relation { is_scalar: true, .. })) = (path, scopes.relation(path))
+            && scopes.qualified(path).is_ok_and(|own| own[0].1 == *value && own[0].0 != name.value)
+        {
+            wording.notes.bare_aliases.push(relation.name.position);
+        }
         let Some((scope, is_outer)) = scopes.home_seen_from_join(value) else { return };
         let at = start(path[0].span);
         let mut in_sight = |relation: &Name| {
@@ -361,14 +390,14 @@ impl Switches {
         KeyEqualities::Written(key_equalities(conjuncts, left, right, later, subqueries))
     }
 
-    /// The join, which keeps unmatched rows when it is relaxed, and its switch.
+    /// The join, which keeps unmatched rows when it is relaxed, and its switch. The `relations` are those of its right side.
     pub(super) fn inner_join(
         &mut self,
         builder: &mut PlanBuilder,
         join: InnerJoin,
-        paddings: &mut Vec<Padding>,
+        relations: &mut [Relation],
     ) -> Result<(Plan, Option<Expr>)> {
-        let InnerJoin { left, mut right, position: at, keys } = join;
+        let InnerJoin { left, mut right, item, keys } = join;
         let (label, subject, places, on) = match keys {
             KeyEqualities::Written(keys) => {
                 let subject = keys.first().and_then(|key| looked_up(key, &right)).map(as_shown);
@@ -380,22 +409,35 @@ impl Switches {
                 (OperatorLabel::Words(parse::using(&names)), names.first().cloned(), Vec::new(), on)
             }
         };
-        let switch = if on.is_empty() { None } else { self.switch(OperatorKind::Join, at, || label) };
+        let at = source_position(item);
+        let switch = if !on.is_empty() {
+            self.switch(OperatorKind::Join, at, || label)
+        } else if self.is_relaxing() && may_be_empty(&right) && (self.relaxes_all() || depends(&right, &left.columns()))
+        {
+            let name = item_name(item).map(|name| name_behind_alias(&name.value).unwrap_or(&name.value));
+            self.switch(OperatorKind::Join, at, || OperatorLabel::Words(parse::join_to(name)))
+        } else {
+            None
+        };
         let Some(switch) = switch else {
             return Ok((Decorrelator::new(builder).dependent_join(left, JoinKind::Inner, right, on)?, None));
         };
         let operator = self.newest_operator();
         (operator.subject, operator.keys) = (subject, places);
 
-        let own = right.columns();
-        let presence = on.iter().find_map(|key| never_null_in(key, &own));
-        let presence = presence.unwrap_or_else(|| builder.compute(&mut right, true.into()));
-        paddings.push(Padding::known_by(presence, &own));
+        let presence = pad(relations, &mut right, &on, builder);
         let matched = Expr::any([switch.clone(), not(is_null(presence.into()))]);
-        Ok((
-            Decorrelator::new(builder).dependent_join(left, JoinKind::Left, right, on)?.filter(vec![matched]),
-            Some(switch),
-        ))
+        Ok((Decorrelator::new(builder).padded_join(left, right, on)?.filter(vec![matched]), Some(switch)))
+    }
+
+    fn relaxes_all(&self) -> bool {
+        self.0.as_ref().is_some_and(|relaxing| relaxing.relaxes_all)
+    }
+
+    /// The switch of a `DISTINCT ON` or an `EXCEPT`, if [those are relaxed](Binder::relaxing_all).
+    pub(super) fn removal(&mut self, kind: OperatorKind, at: Option<u32>, words: &str) -> Option<Expr> {
+        let is_open = self.0.as_ref().is_some_and(|relaxing| relaxing.relaxes_all && relaxing.last_round.is_none());
+        is_open.then(|| self.switch(kind, at, || OperatorLabel::Words(words.to_owned()))).flatten()
     }
 
     /// Makes both counts of a `LIMIT` vanish when it is dropped.
@@ -405,6 +447,24 @@ impl Switches {
         };
         let args = |count| vec![switch.clone(), Expr::null(Type::Int8), count];
         counts.map(|count| Expr::Call { function: Function::Case, args: args(count), ty: Type::Int8 })
+    }
+}
+
+/// False only if the plan surely has a row.
+fn may_be_empty(plan: &Plan) -> bool {
+    match plan {
+        Plan::Values { rows, .. } => rows.is_empty(),
+        Plan::Aggregate { input, keys, .. } => !keys.is_empty() && may_be_empty(input),
+        Plan::Extend { input, .. }
+        | Plan::Keep { input, .. }
+        | Plan::Sort { input, .. }
+        | Plan::Window { input, .. } => may_be_empty(input),
+        Plan::Union { inputs, .. } => inputs.iter().all(may_be_empty),
+        Plan::Join { kind: JoinKind::Left | JoinKind::Mark(_), left, .. } => may_be_empty(left),
+        Plan::Join { kind: JoinKind::Inner, left, right, on } if on.is_empty() => {
+            may_be_empty(left) || may_be_empty(right)
+        }
+        _ => true,
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use algebra::Plan;
 use exact::{Code, Column, Error, Expr, Function, Result, Series};
 use sqlparser::ast;
 
@@ -9,6 +10,8 @@ use super::Binder;
 use super::parameters::Parameters;
 use super::series::set_outside_from;
 use super::window::{WindowDefinition, windowing_error};
+use crate::build::PlanBuilder;
+use crate::build::expr::never_null_in;
 use crate::build::grouping::Aggregates;
 use crate::build::window::Windows;
 use crate::mention::name_behind_alias;
@@ -43,6 +46,8 @@ pub(super) struct Relation {
     pub primary_key: Option<Vec<usize>>,
     /// For a [report](super::report): the stored relations whose columns it has, whichever those are.
     pub stored: Vec<String>,
+    /// If a join may pad its row with NULLs, a column that is NULL just then.
+    pub presence: Option<Column>,
     columns: Columns,
 }
 
@@ -111,6 +116,7 @@ impl Scope {
             is_scalar: false,
             primary_key: None,
             stored: Vec::new(),
+            presence: None,
             columns: columns.clone(),
         });
         Scope { relations: relation.into_iter().collect(), columns }
@@ -126,6 +132,7 @@ impl Scope {
             is_scalar: false,
             primary_key: None,
             stored: Vec::new(),
+            presence: None,
             columns: columns.clone(),
         };
         Scope { relations: vec![relation], columns }
@@ -194,6 +201,16 @@ impl Scope {
         })
     }
 
+    /// The columns of the relation at this position, each as [`Scope::spelled_apart`] has it.
+    pub fn spelled_columns(&self, at: u32, new_names: &NewNames) -> Vec<(Column, String)> {
+        let own = self.relations.iter().filter(|it| it.name.position == at).flat_map(|it| &it.columns);
+        let spelled = |(_, value): &(String, Expr)| match value {
+            Expr::Column(column) => Some((*column, self.spelled_apart(value, new_names)?)),
+            _ => None,
+        };
+        own.filter_map(spelled).collect()
+    }
+
     /// Whether only its schema tells the table at this position from another of these relations.
     pub fn has_namesake(&self, at: u32) -> bool {
         let (own, others): (Vec<_>, Vec<_>) = self.relations.iter().partition(|it| it.name.position == at);
@@ -202,9 +219,9 @@ impl Scope {
 
     /// Whether the column is one of a table whose whole primary key is among these values.
     pub fn is_decided_by(&self, column: Column, values: &[Expr]) -> bool {
-        self.relations.iter().any(|Relation { columns, primary_key, .. }| {
+        self.relations.iter().any(|Relation { columns, primary_key, presence, .. }| {
             let is_given = |place: &usize| columns.get(*place).is_some_and(|(_, own)| values.contains(own));
-            columns.iter().any(|(_, own)| *own == column.into())
+            (*presence == Some(column) || columns.iter().any(|(_, own)| *own == column.into()))
                 && primary_key.as_ref().is_some_and(|key| key.iter().all(is_given))
         })
     }
@@ -251,6 +268,17 @@ impl Relation {
         let differ = matches!((&self.whole_name, &other.whole_name), (Some(one), Some(another)) if one != another);
         self.name.text == other.name.text && !differ
     }
+}
+
+/// Notes that a join may pad these relations of its `side`, whose rows are there only where they pass the conditions `on`. Gives a column
+/// that tells whether they are.
+pub(super) fn pad(relations: &mut [Relation], side: &mut Plan, on: &[Expr], builder: &mut PlanBuilder) -> Column {
+    let columns = side.columns();
+    let witness = on.iter().find_map(|condition| never_null_in(condition, &columns));
+    let witness = witness.unwrap_or_else(|| builder.compute(side, true.into()));
+    // The witness of a join further in is NULL wherever this one pads it too.
+    relations.iter_mut().for_each(|relation| _ = relation.presence.get_or_insert(witness));
+    witness
 }
 
 impl QueryLevel {

@@ -13,14 +13,14 @@ use super::folded_case::Limit;
 use super::group::{AboveGroups, has_grouping_sets};
 use super::naming::{cast_name, column_name, fallback_column_name, position, star_position, unparenthesized};
 use super::nested::check_comparable;
-use super::order::{Consumer, OrderAndLimit};
+use super::order::{Consumer, OrderAndLimit, decides_picks};
 use super::peers::BoundSelect;
 use super::query::{BoundQuery, Output};
 use super::scope::{Clause, QueryLevel};
 use super::twin_keys::Wording;
 use super::typing::{Operand, Untyped};
 use crate::OperatorKind;
-use crate::build::inherit::{is_listed, is_ordered_through_a_join, is_sorted};
+use crate::build::inherit::{Order, Origin};
 use crate::build::window::Windows;
 use crate::limits::{MAX_COLUMNS, too_complex};
 use crate::syntax::start;
@@ -140,7 +140,8 @@ impl Binder<'_> {
             self.check_aggregates_over(&scope).map_err(here)?;
         }
         let folds = Vec::from_iter(aggregates.folds.iter().map(|(column, _)| *column));
-        let is_plain = !is_grouped && windows.is_empty() && series.is_none();
+        let (is_row_by_row, has_series) = (!is_grouped && windows.is_empty(), series.is_some());
+        let is_plain = is_row_by_row && !has_series;
         let is_pulled_up =
             is_plain && tail.is_empty() && !matches!(select.distinct, Some(Distinct::Distinct | Distinct::On(_)));
         if is_grouped {
@@ -158,27 +159,21 @@ impl Binder<'_> {
             values.iter().map(|value| has_reader.then(|| self.subqueries.recipe(&self.builder, value))?).collect();
         let mut columns = self.project(&mut plan, windows, series, values)?;
         let at = start(select.select_token.0.span);
-        let picks_inherited = is_plain
+        let order = Order::of(&plan);
+        let may_lose_order = order.is_through_a_join || order.has_runs;
+        let has_to_be_named = is_plain || (is_row_by_row && order.has_runs && order.origin == Origin::Nothing);
+        let picks_inherited = has_to_be_named
             && match &select.distinct {
-                Some(Distinct::On(_)) => picks_in_inherited_order(&plan, &distinct_on, &places),
+                Some(Distinct::On(_)) => {
+                    places.iter().all(|place| distinct_on.contains(place)) && decides_picks(&plan, &places)
+                }
                 Some(Distinct::Distinct) => false,
-                _ => tail.hands_on_order(&plan) && is_ordered_through_a_join(&plan),
+                _ => tail.hands_on_order(&plan) && may_lose_order,
             };
-        let may_pick_inherited = is_plain
+        let may_pick_inherited = has_to_be_named
             && !matches!(select.distinct, Some(Distinct::On(_) | Distinct::Distinct))
             && tail.hands_on_list(&plan)
-            && is_ordered_through_a_join(&plan);
-        let inherited = &self.builder.inherited_keys;
-        self.switches.leave_select(BoundSelect {
-            select,
-            plan: &plan,
-            scope: &scope,
-            inherited,
-            pullable: &self.builder.pullable,
-            picks_inherited,
-            may_pick_inherited,
-            width,
-        });
+            && may_lose_order;
         if let Some(notes) = self.switches.notes() {
             notes
                 .literals
@@ -187,7 +182,7 @@ impl Binder<'_> {
         match &select.distinct {
             Some(Distinct::On(_)) => {
                 self.note_unordered_picks(at, &plan, width, &distinct_on, &places, tail);
-                plan = self.distinct_on(plan, &columns, width, &distinct_on, &places, tail)?;
+                plan = self.distinct_on((plan, at), &columns, width, &distinct_on, &places, tail)?;
                 if let Some(postponed) = postponed {
                     self.add_postponed_series(&mut plan, &mut columns, postponed);
                 }
@@ -211,6 +206,18 @@ impl Binder<'_> {
             _ => {}
         }
         let plan = self.finish(plan, &columns, width, &places, tail)?;
+        self.switches.leave_select(BoundSelect {
+            select,
+            plan: &plan,
+            scope: &scope,
+            inherited: &self.builder.inherited_keys,
+            identities: &self.builder.identities,
+            pullable: &self.builder.pullable,
+            picks_inherited,
+            may_pick_inherited,
+            has_series,
+            width,
+        });
         columns.iter().zip(declared).for_each(|(column, declared)| self.declarations.set(*column, declared));
         columns.iter().zip(planned).for_each(|(column, (limit, constant))| self.note_output(*column, limit, constant));
         columns.iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(*column, ty));
@@ -348,11 +355,6 @@ impl Binder<'_> {
         };
         Ok(columns.into_iter().map(target).collect())
     }
-}
-
-/// Whether a `DISTINCT ON` the targets at these places, sorted by those, leaves its choice to the order of the rows.
-fn picks_in_inherited_order(rows: &Plan, on: &[usize], sorted_by: &[usize]) -> bool {
-    sorted_by.iter().all(|place| on.contains(place)) && (is_sorted(rows) || (sorted_by.is_empty() && is_listed(rows)))
 }
 
 fn series_exprs(series: &mut Option<(Column, Series)>) -> impl Iterator<Item = &mut Expr> {

@@ -68,6 +68,8 @@ pub struct PlanBuilder {
     pub tie_breakers: Columns,
     /// The keys by which windows take their rows in the order that those inherit.
     pub inherited_keys: Columns,
+    /// The keys that tell apart the rows which runs are made from, in their order. Each is the column beside it, or that column's digest.
+    pub identities: Vec<(Column, Column)>,
     /// The columns that a relation shows and has no values for, each with that relation and its place there. They break no ties.
     pub lacking: BTreeMap<Column, (String, usize)>,
     /// The sources whose rows come sorted.
@@ -218,8 +220,9 @@ impl PlanBuilder {
     }
 
     /// The finished plan, with its constants folded as PostgreSQL's planner would fold them.
-    pub fn finished(&mut self, plan: Plan, is_captured: bool) -> Result<Plan> {
-        let plan = self.without_unused_orders(plan).rewrite(&mut simplify_operator)?;
+    pub fn finished(&mut self, mut plan: Plan, is_captured: bool) -> Result<Plan> {
+        self.drop_unused_orders(&mut plan, false);
+        let plan = plan.rewrite(&mut simplify_operator)?;
         pull_up::estimate_constants(&plan, &self.pullable)?;
         let mut plan = pull_up::behind_guards(plan, &self.pullable)?;
         // A capture folds no terms through a fence, so its copies get one only if `MATERIALIZED` is written, or it has failed without.
@@ -310,7 +313,8 @@ pub fn without_unread_failures(mut plan: Plan, unmentioned: &Columns) -> Plan {
     plan
 }
 
-fn defined_in(plan: &Plan) -> Vec<Column> {
+/// The columns that its operators define, in an order that a copy shares.
+pub fn defined_in(plan: &Plan) -> Vec<Column> {
     let mut columns = Vec::new();
     plan.walk(&mut |node| columns.extend(node.defines()));
     columns

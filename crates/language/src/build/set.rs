@@ -16,8 +16,14 @@ pub enum SetOperation {
 }
 
 impl PlanBuilder {
-    /// The operation on two plans with the same types. It keeps duplicates if it is for `all` rows.
-    pub fn set_operation(&mut self, op: SetOperation, all: bool, [mut left, mut right]: [Plan; 2]) -> Result<Plan> {
+    /// The operation on two plans with the same types. It keeps duplicates if it is for `all` rows. Where the `switch` of `WHY NOT` is on,
+    /// the right side takes no row away.
+    pub fn set_operation(
+        &mut self,
+        (op, all): (SetOperation, bool),
+        [mut left, mut right]: [Plan; 2],
+        switch: Option<Expr>,
+    ) -> Result<Plan> {
         if op == SetOperation::Union {
             let union = self.union(vec![left, right]);
             return Ok(if all { union } else { self.distinct(union) });
@@ -49,12 +55,15 @@ impl PlanBuilder {
         let groups = self.aggregate(both, keys, aggregates, &columns);
         let [in_left, in_right] = counts.map(Expr::from);
         let present = |count: &Expr| boolean_call(Function::Greater, vec![count.clone(), bigint(0)]);
+        let droppable = |test: Expr| Expr::any(switch.iter().cloned().chain([test]));
         let plan = match (op, all) {
-            (SetOperation::Intersect, false) => groups.filter(vec![present(&in_left), present(&in_right)]),
-            (_, false) => groups.filter(vec![present(&in_left), not(present(&in_right))]),
+            (SetOperation::Intersect, false) => groups.filter(vec![present(&in_left), droppable(present(&in_right))]),
+            (_, false) => groups.filter(vec![present(&in_left), droppable(not(present(&in_right)))]),
             (_, true) => {
                 let copies = if op == SetOperation::Intersect { Function::Least } else { Function::Subtract };
-                let series = Series::new(bigint(1), Expr::call(copies, vec![in_left, in_right])?, bigint(1));
+                let copies = Expr::call(copies, vec![in_left.clone(), in_right])?;
+                let copies = switch.map_or(copies.clone(), |switch| algebra::build::choose(switch, in_left, copies));
+                let series = Series::new(bigint(1), copies, bigint(1));
                 groups.series(self.column(Type::Int8), series)
             }
         };

@@ -15,7 +15,7 @@ use exact::{Aggregate, Column, Columns, Expr, Fold, Function, Type};
 
 use super::PlanBuilder;
 use super::expr::{any_value, canonical};
-use super::inherit::{Twins, inherited_order, is_listed, is_sorted};
+use super::inherit::{Order, Origin, Twins, inherited_order};
 
 impl PlanBuilder {
     /// The groups, with a column for each aggregate. Those that are `shown` stand for keys.
@@ -101,7 +101,11 @@ pub(super) fn chooses(fold: Fold, ty: Type) -> bool {
 
 /// Whether every plan of PostgreSQL's gives the rows in one order. It may read the tables of a `UNION ALL` side by side.
 pub(super) fn has_an_order(rows: &Plan) -> bool {
-    is_sorted(rows) || (is_listed(rows) && rows.sources().is_empty())
+    match Order::of(rows).origin {
+        Origin::Nothing => false,
+        Origin::List => rows.sources().is_empty(),
+        Origin::Sort => true,
+    }
 }
 
 fn place(key: &SortKey, is_reversed: bool) -> Expr {

@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use super::PlanBuilder;
 use super::expr::{canonical, fails_on_rows, is_null, not, substitute};
-use super::inherit::{Twins, inherited_order, is_listed, is_sorted};
+use super::inherit::{Order, Twins, order_for_reader};
 use super::synonyms::{chooses, has_an_order};
 
 /// An item of an `ORDER BY`.
@@ -144,12 +144,20 @@ impl PlanBuilder {
         self.windows_over(plan, Twins::Apart, windows, read_later)
     }
 
-    fn windows_over(&mut self, mut plan: Plan, twins: Twins, windows: Windows, read_later: &[Column]) -> Result<Plan> {
+    fn windows_over(
+        &mut self,
+        mut plan: Plan,
+        twins: Twins,
+        mut windows: Windows,
+        read_later: &[Column],
+    ) -> Result<Plan> {
+        let read = windows.exprs_mut().flat_map(|expr| expr.columns()).chain(read_later.iter().copied()).collect();
         let Windows(windows) = windows;
         let keeps_order = |window: &PendingWindow| window.keys.order.is_empty() && window.depends_on_order_of_peers();
-        let inherits = windows.iter().any(keeps_order) && (is_sorted(&plan) || is_listed(&plan));
+        let inherits = windows.iter().any(keeps_order) && Order::of(&plan).shows();
         let chooses_in_order = windows.iter().any(PendingWindow::takes_the_last) && has_an_order(&plan);
-        let order = if inherits || chooses_in_order { inherited_order(&mut plan, twins, self) } else { Vec::new() };
+        let order =
+            if inherits || chooses_in_order { order_for_reader(&mut plan, read, twins, self) } else { Vec::new() };
         let inherited = if inherits { order.clone() } else { Vec::new() };
         self.inherited_keys.extend(inherited.iter().map(|key| key.column));
         let breaks_ties = windows.iter().any(PendingWindow::depends_on_order_of_peers);
@@ -212,11 +220,9 @@ impl PendingWindow {
             && self.calls.iter().any(|it| extreme_of(&it.call).is_some())
     }
 
-    /// Whether it has only percentiles and modes, for which PostgreSQL sorts a copy of the values.
+    /// Whether its calls are aggregates, for each of which PostgreSQL sorts a copy of the values.
     fn sorts_by_itself(&self) -> bool {
-        self.calls.iter().all(|it| {
-            matches!(it.call.function, WindowFunction::OrderedSet(set) if !matches!(set, OrderedSet::StringAgg { .. }))
-        })
+        self.calls.iter().all(|it| matches!(it.call.function, WindowFunction::OrderedSet(_)))
     }
 
     fn depends_on_order_of_peers(&self) -> bool {

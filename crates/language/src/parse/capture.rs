@@ -93,6 +93,8 @@ impl Reader<'_> {
         let position = self.position();
         let spellings = if self.word("limit") {
             vec!["LIMIT".to_owned()]
+        } else if self.word("join") {
+            vec![super::join_to(Some(&self.name()?.text))]
         } else if self.word("using") {
             vec![super::using(&self.enclosed(|reader| Ok(reader.name()?.text))?)]
         } else {

@@ -48,7 +48,7 @@ pub use self::long_names::{long_names, notice_of_truncation, truncated, with_nam
 pub(crate) use self::printable::query_to_print;
 pub(crate) use self::table::select_from;
 use self::tokens::{Positions, is_word, tokenize};
-pub(crate) use self::written::{as_written, using};
+pub(crate) use self::written::{as_written, join_to, using};
 use crate::limits::{MAX_PARSER_DEPTH, MAX_PLACEHOLDERS, too_complex};
 use crate::syntax::{Form, Step, mentions_in, start};
 use crate::{Command, Condition, Mention, Name, Role, Select, Statement, WhatIf};

@@ -26,6 +26,11 @@ pub(crate) fn using(names: &[String]) -> String {
     format!("USING ({})", names.iter().map(|name| crate::quote(name)).collect::<Vec<_>>().join(", "))
 }
 
+/// The name of a join without keys to the item of this name.
+pub(crate) fn join_to(item: Option<&str>) -> String {
+    item.map_or("JOIN".to_owned(), |name| format!("JOIN {}", crate::quote(name.rsplit('.').next().unwrap_or(name))))
+}
+
 impl Reader<'_> {
     fn find(&mut self, conjunct: &ast::Expr) -> Option<String> {
         let inside = position(conjunct)?;

@@ -7,7 +7,7 @@ use exact::{Error, Result, Type, Value};
 use sqlparser::ast::{self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableFactor, VisitorMut};
 
 use super::{Operator, OperatorKind, Wording, string_literal};
-use crate::bind::naming::{operands_of, position, source_position, unparenthesized};
+use crate::bind::naming::{body_position, operands_of, position, source_position, unparenthesized};
 use crate::syntax::start;
 use crate::{Name, Parameter, parse, quote};
 
@@ -35,6 +35,7 @@ impl VisitorMut for Editor<'_> {
         self.depth -= 1;
         let is_dropped = self.relaxed.iter().any(|operator| operator.is_limit_of(query));
         self.order_query(query, is_dropped);
+        self.edit_set_operations(&mut query.body);
         if is_dropped {
             (query.limit_clause, query.fetch) = (None, None);
         }
@@ -185,6 +186,9 @@ impl<'a> Editor<'a> {
                 *window = ast::NamedWindowExpr::NamedWindow(text);
             }
         }
+        if self.relaxed(&[OperatorKind::DistinctOn], Some(start(select.select_token.0.span))).is_some() {
+            select.distinct = None;
+        }
         let mut conjuncts = self.remaining(select.selection.as_ref());
         let own = conjuncts.len();
         for item in &mut select.from {
@@ -214,6 +218,29 @@ impl<'a> Editor<'a> {
         Ok(())
     }
 
+    /// A relaxed one takes away no row. Its right side stays, since that has a say in the columns' types.
+    fn edit_set_operations(&self, body: &mut SetExpr) {
+        let SetExpr::SetOperation { left, op, right, .. } = body else { return };
+        self.edit_set_operations(left);
+        self.edit_set_operations(right);
+        if self.relaxed(&[OperatorKind::SetOperation], body_position(right)).is_none() {
+            return;
+        }
+        let mut none = parse::query("SELECT * LIMIT 0").expect("it is a query");
+        let mut inner = &mut **right;
+        // A query has only one limit, whatever its parentheses.
+        while let SetExpr::Query(query) = inner {
+            (query.limit_clause, query.fetch) = (None, None);
+            inner = &mut *query.body;
+        }
+        std::mem::swap(&mut none.body, right);
+        (*op, **right) = (ast::SetOperator::Except, SetExpr::Query(none.into()));
+        // `INTERSECT` binds more tightly than `EXCEPT`.
+        let mut whole = parse::query("SELECT *").expect("it is a query");
+        std::mem::swap(&mut *whole.body, body);
+        *body = SetExpr::Query(whole.into());
+    }
+
     /// Adds the conjuncts that move to `WHERE` to `moved`.
     fn edit_joins(&self, item: &mut ast::TableWithJoins, moved: &mut Vec<Expr>) -> Result<()> {
         for source in std::iter::once(&mut item.relation).chain(item.joins.iter_mut().map(|join| &mut join.relation)) {
@@ -230,10 +257,13 @@ impl<'a> Editor<'a> {
             }
         }
         for join in &mut item.joins {
+            let relaxed = self.relaxed(&[OperatorKind::Join], source_position(&join.relation));
+            if relaxed.is_some() && matches!(join.join_operator, JoinOperator::CrossJoin(_)) {
+                join.join_operator = JoinOperator::Left(on(vec![]));
+            }
             let (JoinOperator::Join(constraint) | JoinOperator::Inner(constraint)) = &mut join.join_operator else {
                 continue;
             };
-            let relaxed = self.relaxed(&[OperatorKind::Join], source_position(&join.relation));
             if let JoinConstraint::On(condition) = constraint {
                 let mut conjuncts = self.remaining(Some(condition));
                 if let Some(join) = relaxed {

@@ -7,13 +7,13 @@ mod ties;
 use std::ops::ControlFlow;
 
 use algebra::Plan;
-use exact::{Result, Value};
+use exact::{Column, Result, Value};
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{self, VisitMut};
 
 use self::editor::Editor;
-pub(crate) use self::numbering::NewNames;
 use self::numbering::Numbering;
+pub(crate) use self::numbering::{NewNames, digest_of};
 use crate::bind::naming::{limit_position, query_position};
 use crate::{Name, Parameter, parse};
 
@@ -45,6 +45,10 @@ pub enum OperatorKind {
     Having,
     Join,
     Limit,
+    /// It is at its `SELECT`.
+    DistinctOn,
+    /// An `EXCEPT` or an `INTERSECT`, at its right side. Relaxed, it gives its left side's rows.
+    SetOperation,
 }
 
 /// The query as written, and what binding it has shown that relaxed SQL needs. Positions are in `text`.
@@ -80,8 +84,20 @@ pub(crate) struct Notes {
     /// Each `SELECT` that picks rows by an order which its `ORDER BY` lacks, with its number of columns.
     pub unordered_picks: Vec<(u32, usize)>,
     pub tie_breakers: Vec<TieBreakers>,
-    /// Those of them that inherit this order, each with the column that numbers its rows.
-    pub numbered_picks: Vec<(u32, String)>,
+    /// Those of them that inherit this order, each with the columns that number its items' rows.
+    pub numbered_picks: Vec<(u32, Vec<String>)>,
+    /// The numbered items whose rows have no order, each with the SQL for its columns.
+    pub unordered_items: Vec<(u32, Vec<(Column, String)>)>,
+    /// The columns by which we sort the rows that runs are made from, in order, each with whether its digest counts.
+    pub identities: Vec<(Column, bool)>,
+    /// The items of `FROM` whose order their `SELECT` inherits, by their names.
+    pub ordered_items: Vec<u32>,
+    /// Each relation whose row is taken whole, with the names of its fields.
+    pub whole_rows: Vec<(u32, Vec<String>)>,
+    /// The relations that come after a comma in their `FROM`.
+    pub after_commas: Vec<u32>,
+    /// Each function of one column whose value is called by the item's name, and not by the column's.
+    pub bare_aliases: Vec<u32>,
     /// Each item of a `FROM` whose rows are to be numbered, by its name, with the column for that.
     pub numbered: Vec<(u32, String)>,
     /// Each schema that is written before a relation and a column or a `*`, with where that relation is in `FROM`.
@@ -127,6 +143,7 @@ impl Notes {
         self.unordered_picks.extend(other.unordered_picks);
         self.numbered_picks.extend(other.numbered_picks);
         self.numbered.extend(other.numbered);
+        self.unordered_items.extend(other.unordered_items);
         self.leading_numbers.extend(other.leading_numbers);
         self.column_aliases.extend(other.column_aliases);
         self.starless.extend(other.starless);
@@ -157,6 +174,11 @@ impl Wording {
     /// Whether relaxed SQL may order the rows of a join otherwise than the plan does, so that only running it tells its rows.
     pub fn may_order_otherwise(&self) -> bool {
         self.notes.joins_numbered_rows
+    }
+
+    /// Whether it takes the whole row of a relation that a relaxed comma may pad.
+    pub fn takes_a_row_after_a_comma(&self) -> bool {
+        self.notes.whole_rows.iter().any(|(at, _)| self.notes.after_commas.contains(at))
     }
 
     /// The query with these operators relaxed, and with these values for its parameters.

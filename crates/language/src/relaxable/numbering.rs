@@ -4,6 +4,9 @@
 //! FROM (SELECT id FROM calls ORDER BY day) s
 //! FROM (SELECT *, row_number() OVER () AS "place in item 1" FROM (SELECT id FROM calls ORDER BY day) s) s
 //! ```
+//!
+//! The item's name must go on meaning what it did. So a function's value keeps it as a column's, and a row that is taken whole is given
+//! without the number, by a lateral subquery.
 
 use std::convert::Infallible;
 use std::ops::ControlFlow;
@@ -44,10 +47,20 @@ impl NewNames {
         quote(&format!("{}{NUMBER} {}", self.prefix, place + 1))
     }
 
+    /// The SQL for the column at this place of the item at this position, whose own name a subquery beside it has.
+    fn field(&self, item: u32, place: usize) -> String {
+        quote(&format!("{} at {item}", self.twin(place)))
+    }
+
     /// The name for the column at this place, which shares its own with another.
     pub fn twin(&self, place: usize) -> String {
         format!("{}{TWIN} {}", self.prefix, place + 1)
     }
+}
+
+/// The SQL for what stands for a list or a document in the identity of its row.
+pub(crate) fn digest_of(column: &str) -> String {
+    format!("md5(CAST({column} AS text))")
 }
 
 /// Runs over a query that has been relaxed already.
@@ -57,6 +70,17 @@ impl Numbering<'_> {
     /// Whether the schema of a numbered table is written here. As a subquery it has none.
     fn is_lost_schema(&self, at: u32) -> bool {
         noted(&self.0.schemas, Some(at)).is_some_and(|table| noted(&self.0.numbered, Some(*table)).is_some())
+    }
+
+    /// The `ORDER BY` for an item whose rows have no order, if we take them in one since runs are made from them.
+    fn order_of(&self, item: Option<u32>) -> String {
+        let columns = noted(&self.0.unordered_items, item).map_or(&[][..], Vec::as_slice);
+        let spelled = |(column, is_digest): &(exact::Column, bool)| {
+            let (_, sql) = columns.iter().find(|(own, _)| own == column)?;
+            Some(if *is_digest { digest_of(sql) } else { sql.clone() })
+        };
+        let keys = self.0.identities.iter().filter_map(spelled).unique().join(", ");
+        if keys.is_empty() { keys } else { format!("ORDER BY {keys}") }
     }
 
     /// The columns of an outer relation's `*`, if that relation may be given others.
@@ -96,6 +120,14 @@ impl VisitorMut for Numbering<'_> {
             && self.is_lost_schema(start(path[0].span))
         {
             path.drain(..path.len() - 2);
+        } else if let ast::Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = expr {
+            for argument in &mut list.args {
+                if let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(name)) = argument
+                    && self.is_lost_schema(Name::of_relation(name).position)
+                {
+                    name.0.drain(..name.0.len() - 1);
+                }
+            }
         }
         ControlFlow::Continue(())
     }
@@ -113,12 +145,21 @@ impl VisitorMut for Numbering<'_> {
             lead_with(numbers, &self.0.new_names, item);
         }
         if let Some(number) = noted(&self.0.numbered, at) {
+            let is_bare = at.is_some_and(|at| self.0.bare_aliases.contains(&at));
+            let order = self.order_of(at);
+            // PostgreSQL drops a window that nothing reads, and its sort too.
+            let sorted = if order.is_empty() { String::new() } else { format!(" ORDER BY {number}") };
+            let value = if is_bare { format!("{name} AS {name}, ") } else { String::new() };
             let mut numbered =
-                parse::query(&format!("SELECT *, row_number() OVER () AS {number} FROM t")).expect("it is a query");
+                parse::query(&format!("SELECT *, {value}row_number() OVER ({order}) AS {number} FROM t{sorted}"))
+                    .expect("it is a query");
             let SetExpr::Select(select) = &mut *numbered.body else { unreachable!("it is a SELECT") };
             select.from[0].relation = item.clone();
             let lateral = super::editor::has_lateral(&select.from[0]);
             *item = TableFactor::Derived { lateral, subquery: numbered.into(), alias: alias(vec![]), sample: None };
+            if let Some((at, fields)) = at.zip(noted(&self.0.whole_rows, at)) {
+                beside_its_row(item, number, fields, |place| self.0.new_names.field(at, place));
+            }
         }
         ControlFlow::Continue(())
     }
@@ -130,6 +171,22 @@ fn alias_of(item: &mut TableFactor) -> Option<&mut Option<ast::TableAlias>> {
         Table { alias, .. } | Function { alias, .. } | Derived { alias, .. } | NestedJoin { alias, .. } => Some(alias),
         _ => None,
     }
+}
+
+/// Gives a numbered item other names, and joins it to a subquery that has the former ones and just the `fields`.
+fn beside_its_row(item: &mut TableFactor, number: &str, fields: &[String], hidden: impl Fn(usize) -> String) {
+    let list =
+        fields.iter().enumerate().map(|(place, name)| format!("{} AS {}", hidden(place), quote(name))).join(", ");
+    let (name, columns) = (ast::Ident::new(number), (0..fields.len()).map(hidden));
+    let columns = columns.map(ast::TableAliasColumnDef::from_name).collect();
+    let alias = alias_of(item).and_then(|own| own.replace(ast::TableAlias { explicit: true, name, columns, at: None }));
+    let text = format!("SELECT * FROM t CROSS JOIN LATERAL (SELECT {list}) row_of_t");
+    let SetExpr::Select(mut select) = *parse::query(&text).expect("it is a query").body else {
+        unreachable!("it is a SELECT")
+    };
+    let mut joined = ast::TableWithJoins { relation: item.clone(), ..select.from.remove(0) };
+    *alias_of(&mut joined.joins[0].relation).expect("it is a subquery") = alias;
+    *item = TableFactor::NestedJoin { table_with_joins: Box::new(joined), alias: None };
 }
 
 /// Moves the `numbers` from among the columns of a parenthesis to their front, where its alias can name them without

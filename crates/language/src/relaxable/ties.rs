@@ -51,7 +51,8 @@ impl<'a> Editor<'a> {
         };
         let places = (0..width).filter(|place| at.is_none_or(|at| !notes.literals.contains(&(at, *place))));
         let numbers = places.map(|place| Expr::value(ast::Value::Number((place + 1).to_string(), false)));
-        let inherited = noted(&notes.numbered_picks, at).map(|number| Expr::Identifier(ast::Ident::new(number)));
+        let inherited = noted(&notes.numbered_picks, at).into_iter().flatten();
+        let inherited = inherited.map(|number| Expr::Identifier(ast::Ident::new(number)));
         for expr in picked_by.into_iter().chain(inherited).chain(numbers) {
             if !keys.iter().any(|key| key.expr == expr) {
                 keys.push(ast::OrderByExpr { expr, options: ast::OrderByOptions::default(), with_fill: None });

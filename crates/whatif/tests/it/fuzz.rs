@@ -110,6 +110,16 @@ fn functions_in_sql_on_one_node() {
 }
 
 #[test]
+fn inherited_orders_and_whole_rows_on_one_node() {
+    mostly_has_rows(without_differences(
+        1,
+        4,
+        7100..7120,
+        Shapes { orders: true, whole_rows: true, ..Shapes::default() },
+    ));
+}
+
+#[test]
 fn a_case_that_takes_the_seldom_ways() {
     let report = without_differences(1, 1, 4245..4246, Shapes { bills: true, ..Shapes::default() });
     assert!(SELDOM_TAKEN.iter().all(|way| report.ways.contains_key(way)), "{report}");

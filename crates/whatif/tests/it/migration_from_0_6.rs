@@ -23,6 +23,11 @@ fn check_whole(service: &Service) -> Result<()> {
     for script in ["billing.slt", "shapes.slt"] {
         bench::golden::run(service, &formats().join(script))?;
     }
+    let doubted =
+        "SELECT name FROM whatif.captures WHERE name LIKE 'suspects.%' AND reason LIKE 'in doubt%' ORDER BY 1";
+    assert_eq!(client.execute(doubted)?.golden_rows(), [["suspects.listed"], ["suspects.unmatched"]]);
+    let rerun = "SELECT tiers, rows -> 0 FROM suspects.listed, suspects.unmatched";
+    assert_eq!(client.execute(rerun)?.golden_rows(), [["{30,10,20}", r#"{"id": 1, "parent": null}"#]]);
     client.execute("DROP SCHEMA suspects, billing, shapes CASCADE")?;
     bench::golden::run(service, &formats().join("depot.slt"))
 }

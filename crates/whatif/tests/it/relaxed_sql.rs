@@ -181,6 +181,59 @@ fn an_inherited_order_is_named_wherever_it_comes_from() {
 }
 
 #[test]
+fn the_members_of_lists_keep_their_order() {
+    let queries = [
+        "array_agg(m) FROM calls, unnest(ARRAY[9, id, 4]) m",
+        "array_agg(m + id) FROM calls, generate_series(id, 6, -1) m",
+        "jsonb_agg(m) FROM calls, jsonb_array_elements(jsonb_build_array(kind, id, 'a')) m",
+        "array_agg(m.id) FROM calls c, LATERAL (SELECT id FROM calls WHERE id <> c.id ORDER BY kind LIMIT 2) m",
+    ];
+    let queries = queries.map(|rest| format!("SELECT customer, {rest} WHERE paid GROUP BY customer"));
+    assert_several_hold(&queries, &["customer = 3"]);
+    let further_out = [
+        "SELECT customer, array_agg(m) FROM (SELECT customer, unnest(ARRAY[9, id]) AS m FROM calls WHERE paid) s GROUP BY 1",
+        "WITH s AS (SELECT * FROM calls, unnest(ARRAY[9, id]) m WHERE paid) SELECT customer, array_agg(m) FROM s GROUP BY 1",
+    ];
+    assert_several_hold(&further_out.map(String::from), &["customer = 3"]);
+    let first = "SELECT id, m FROM calls, unnest(ARRAY[9, id, 4]) m WHERE id = 1 AND kind = 'a' LIMIT 2".to_owned();
+    assert_several_hold(&[first], &["id = 9 AND m = 9"]);
+}
+
+#[test]
+fn a_number_is_no_part_of_a_whole_row() {
+    let sorted = "(SELECT id, kind FROM calls WHERE paid ORDER BY customer DESC, id) s";
+    let parts = "jsonb_array_elements(jsonb_build_array(ARRAY[9, id], ARRAY[8])) l";
+    assert_explanations_hold(&[
+        (&format!("SELECT jsonb_agg(s) AS j FROM {sorted}"), r#"j -> 0 = '{"id": 7, "kind": "c"}'"#),
+        (&format!("SELECT json_agg(s.*)::jsonb AS j FROM {sorted}"), r#"j -> 0 = '{"id": 7, "kind": "c"}'"#),
+        (&format!("SELECT *, to_jsonb(s) AS j, row_number() OVER () FROM {sorted}"), r#"j = '{"id": 8, "kind": "b"}'"#),
+        (
+            &format!("SELECT id, (SELECT jsonb_agg(l -> 0) FROM {parts}) AS j FROM calls WHERE paid"),
+            "id = 7 AND j = '[9, 8]'",
+        ),
+        ("SELECT sale, to_jsonb(p) AS j FROM sales s, products p WHERE p.product = s.product", "j IS NULL"),
+    ]);
+}
+
+#[test]
+fn whatever_removes_a_row_explains_it() {
+    let list = "CASE WHEN paid THEN jsonb_build_array(id) WHEN id = 7 THEN '[]' ELSE '1' END";
+    let guarded = format!("(SELECT id, {list} AS list FROM calls) c, jsonb_array_elements(list) m");
+    assert_explanations_hold(&[
+        (&format!("SELECT id, m FROM {guarded} WHERE jsonb_typeof(list) = 'array'"), "id = 7"),
+        ("SELECT id, g FROM calls CROSS JOIN generate_series(id, 2) g", "id = 7"),
+        ("SELECT id, d FROM calls JOIN generate_series(day, '2001-01-02', interval '1 day') d ON true", "id = 7"),
+        ("SELECT id, m FROM calls, LATERAL (SELECT unnest(CASE WHEN paid THEN ARRAY[id] END) AS m) s", "id = 7"),
+        ("SELECT c.id FROM calls c, LATERAL (SELECT region FROM shops WHERE shops.id = c.id LIMIT 1) s", "id = 7"),
+        ("SELECT id FROM calls CROSS JOIN products", "id = 7"),
+        ("SELECT DISTINCT ON (customer) id FROM calls ORDER BY customer, kind", "id = 7"),
+        ("SELECT id FROM calls EXCEPT SELECT region FROM shops", "id = 7"),
+        ("SELECT id FROM calls EXCEPT ALL (SELECT region FROM shops LIMIT 1) ORDER BY 1", "id = 7 AND id > 0"),
+        ("SELECT 0 AS id UNION SELECT id FROM calls INTERSECT SELECT region FROM depots", "id = 7"),
+    ]);
+}
+
+#[test]
 fn two_windows_take_alike_rows_in_one_order() {
     let (first, second) = ("row_number() OVER (ORDER BY customer DESC)", "OVER (PARTITION BY customer)");
     let queries = [
@@ -250,9 +303,10 @@ fn equal_rows_take_their_partners_one_after_another() {
     assert_several_hold(&[strung], &["length(s) = 8"]);
 }
 
-/// Relaxed SQL sorts the partners by `x` and then by `g`, and the plan by `g` alone.
+/// Relaxed SQL sorts the partners by `x` and then by `g`, and the plan by `g` alone. An equality joins them, so they have no order of their own.
 const PARTNERS_IN_TWO_ORDERS: &str = "SELECT id, g, row_number() OVER () AS n
-    FROM (SELECT id, -g AS x, g FROM (SELECT id FROM calls WHERE paid ORDER BY day) s, generate_series(1, 2) g) joined";
+    FROM (SELECT id, -g AS x, g FROM (SELECT id FROM calls WHERE paid ORDER BY day) s
+    JOIN generate_series(1, 2) g ON g / 9 = id / 99) joined";
 
 #[test]
 fn the_row_is_that_of_the_sql_where_it_orders_a_join_otherwise() {

@@ -1,19 +1,33 @@
 //! `WHY NOT`: a slice of its fuzzer, whose other seeds `whatif-bench why-not` runs, and its cost.
 
-use bench::why_not::{self, Verdict};
+use std::ops::Range;
+
+use bench::fuzz::Shapes;
+use bench::why_not::{self, Tally, Verdict};
 use bench::{Campaign, Service};
 
 use crate::WHATIF;
 
-#[test]
-fn explanations_are_those_of_brute_force() {
-    let campaign = Campaign { binary: WHATIF.into(), nodes: 1, threads: 4, seeds: 0..150 };
-    let tally = why_not::run(&campaign, |seed, script| {
+fn without_differences(seeds: Range<u64>, shapes: Shapes) -> Tally {
+    let campaign = Campaign { binary: WHATIF.into(), nodes: 1, threads: 4, seeds };
+    let tally = why_not::run(&campaign, shapes, |seed, script| {
         println!("seed {seed}:\n{script}");
         Ok(())
     });
     let tally = tally.unwrap();
     assert!(!tally.contains_key(&Verdict::Difference), "{tally:?}");
+    tally
+}
+
+#[test]
+fn lists_and_whole_rows_are_explained_as_by_brute_force() {
+    let tally = without_differences(200..230, Shapes { whole_rows: true, ..Shapes::default() });
+    assert!(tally.contains_key(&Verdict::Explained(1)), "{tally:?}");
+}
+
+#[test]
+fn explanations_are_those_of_brute_force() {
+    let tally = without_differences(0..150, Shapes::default());
     for verdict in [Verdict::Present, Verdict::NoSource, Verdict::Explained(1), Verdict::Explained(3)] {
         assert!(tally.get(&verdict).is_some_and(|counts| !counts.contains(&0)), "no {verdict:?} in {tally:?}");
     }

@@ -4,7 +4,7 @@
 //! them at once: the domain is joined in at its leaves, and its columns travel up beside the others, as further keys
 //! of every aggregate and join. The result is then joined to the outer rows on those columns.
 
-use algebra::{JoinKind, Plan, Recursion, Source, Window};
+use algebra::{JoinKind, Plan, Recursion, SortKey, Source, Window};
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, WindowCall, WindowFunction};
 use itertools::Itertools;
 
@@ -267,7 +267,9 @@ impl Decorrelator<'_> {
             Expr::call(Function::Greater, vec![after_offset, bigint(0)])?,
             Expr::any([is_null(count.clone()), is_within]),
         ];
-        Ok((input.window(window).filter(conditions), keys))
+        let taken = input.window(window).filter(conditions);
+        let order = vec![SortKey::ascending(number)];
+        Ok((if self.keeps_order { Plan::Sort { input: Box::new(taken), keys: order } } else { taken }, keys))
     }
 }
 

@@ -9,6 +9,7 @@ mod checks;
 mod domain;
 mod guard;
 mod narrow;
+mod padded;
 
 use algebra::{JoinKind, Plan, join_keys};
 use exact::{Aggregate, Column, Expr, Function, Result};
@@ -17,6 +18,7 @@ pub use self::answer::SubqueryKind;
 pub use self::guard::{find_guards, guard_from_further_out};
 use super::PlanBuilder;
 use super::expr::{boolean_call, fails_on_rows, split_conjuncts};
+use super::inherit::Order;
 
 fn reads(expr: &Expr, outer: &[Column]) -> bool {
     expr.contains(&|part| matches!(part, Expr::Column(column) if outer.contains(column)))
@@ -41,6 +43,7 @@ fn is_one_series(plan: &Plan) -> bool {
     match plan {
         Plan::Series { input, .. } => **input == Plan::unit(),
         Plan::Extend { input, .. } | Plan::Keep { input, .. } => is_one_series(input),
+        Plan::Sort { input, keys } => keys.is_empty() && is_one_series(input),
         _ => false,
     }
 }
@@ -54,6 +57,7 @@ fn on_top_of(rows: Plan, plan: Plan) -> Plan {
             let kept = [rows.columns(), columns].concat();
             on_top_of(rows, *input).keep(kept)
         }
+        Plan::Sort { input, .. } => on_top_of(rows, *input),
         _ => unreachable!("it is one series"),
     }
 }
@@ -67,12 +71,14 @@ pub struct Decorrelator<'b> {
     knows_all_guards: bool,
     /// For the next join: the marks of the copies that have been made of its outer rows.
     marks: Vec<Expr>,
+    /// Whether the subquery's order may show in the join, so that its sorts have to stay.
+    keeps_order: bool,
 }
 
 impl Decorrelator<'_> {
     /// For a subquery whose value is read for every outer row.
     pub fn new(builder: &mut PlanBuilder) -> Decorrelator<'_> {
-        Decorrelator { builder, guards: Vec::new(), knows_all_guards: true, marks: Vec::new() }
+        Decorrelator { builder, guards: Vec::new(), knows_all_guards: true, marks: Vec::new(), keeps_order: false }
     }
 
     /// For a subquery whose value is read only for the rows of `outer` that pass these guards.
@@ -84,11 +90,12 @@ impl Decorrelator<'_> {
     ) -> Decorrelator<'b> {
         let usable = guard::usable(guards.clone(), outer, first_switch);
         let knows_all_guards = guards.iter().all(|guard| usable.contains(guard) || guard.columns().is_empty());
-        Decorrelator { builder, guards: usable, knows_all_guards, marks: Vec::new() }
+        Decorrelator { builder, guards: usable, knows_all_guards, marks: Vec::new(), keeps_order: false }
     }
 
     /// An inner or left join in `FROM`.
     pub fn dependent_join(&mut self, mut left: Plan, kind: JoinKind, mut right: Plan, on: Vec<Expr>) -> Result<Plan> {
+        self.keeps_order = Order::of(&right).is_nested;
         let holders = self.hold_checks(&mut left, &mut right, None)?;
         if kind == JoinKind::Left {
             self.note_answer(holders, right.columns());
@@ -102,7 +109,8 @@ impl Decorrelator<'_> {
         if !depends(&right, &outer) {
             return Ok(self.join(left, kind, right, self.guarded(on, &outer)));
         }
-        if kind == JoinKind::Inner && is_one_series(&right) {
+        // A trace counts a join's rows by the mark among its conditions.
+        if kind == JoinKind::Inner && is_one_series(&right) && !self.builder.marks_outer_rows {
             return Ok(on_top_of(left, right).filter(on));
         }
         let mut conditions = Vec::new();
@@ -178,6 +186,9 @@ impl Decorrelator<'_> {
                 self.pull(*left, outer, pulled)?.join(kind, *right, on)
             }
             Plan::Extend { input, column, value } => self.pull(*input, outer, pulled)?.extend(column, value),
+            Plan::Sort { input, keys } if self.keeps_order => {
+                Plan::Sort { input: Box::new(self.pull(*input, outer, pulled)?), keys }
+            }
             Plan::Sort { input, .. } => self.pull(*input, outer, pulled)?,
             Plan::Keep { input, mut columns } => {
                 let input = self.pull(*input, outer, pulled)?;
