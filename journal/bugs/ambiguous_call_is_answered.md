@@ -1,6 +1,6 @@
 # With ov(date) and ov(float8), ov('20260101') is taken for a float
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ Found by: a tester of 0.6 (a model)
 **Cause.** `Definition::fit` (crates/language/src/bind/inline.rs) prefers float8 and timestamptz for a quoted literal whatever the categories of the candidates
 are, and knows only `text` as a string.
 
-**Fix.** None yet.
+**Fix.** [A call means one function](../a-call-means-one-function.md). The binder follows PostgreSQL's algorithm, with its categories and preferred types.
 
-**Test.** `bugs/open/wrong/ambiguous_call_is_answered.py`, which is expected to fail.
+**Test.** `overloads.rs` (`random_overloads_are_chosen_kept_and_dropped_as_in_postgresql`).
+
+**Cost.** A typed call that 0.6 answered by a guess gets `42725`. What 0.6 stored keeps its choice, and a capture with such a call is `stale`.

@@ -1,6 +1,6 @@
 # Outside `public`, a function may take a built-in's name
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ Found by: a tester of 0.6 (a model)
 **Cause.** `function::create` (crates/session/src/function.rs) asks `is_built_in` of the name with its schema, and a bare call of that name never looks for a
 user's function.
 
-**Fix.** None yet.
+**Fix.** The name is refused in every schema. The right answer would need the built-ins among the candidates, with PostgreSQL's signatures, and ours are rules and not signatures: `concat` takes anything, and `round` types its result by its arguments' values.
 
-**Test.** `bugs/open/wrong/function_with_a_built_ins_name_is_never_called.py`, which is expected to fail.
+**Test.** `overloads.rs` (`scenarios_questions_and_captures_keep_the_function_that_was_chosen`).
+
+**Cost.** This is a refusal where PostgreSQL answers. A function of such a name that 0.6 has stored can still be replaced, and called with its schema.

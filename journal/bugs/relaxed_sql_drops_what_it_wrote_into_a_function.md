@@ -1,6 +1,6 @@
 # relaxed_sql reads today's clock if now() or current_date is inside a function
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ dropping `paid` brings its row, and that SQL gives none, here as on PostgreSQL. 
 **Cause.** the Editor writes the literal into the carried definition. with_plain_calls in capture/src/why_not/written.rs then drops that definition, since
 today's equals the captured one.
 
-**Fix.** None yet.
+**Fix.** The calls are plain only if the query is bound to the same plan with today's definitions as with those that it carries. Both have today's names, so a name that has passed on shows.
 
-**Test.** `bugs/long/wrong/relaxed_sql_drops_what_it_wrote_into_a_function.py`, which is expected to fail.
+**Test.** `overloads.rs` (`relaxed_sql_has_a_plain_call_only_if_that_gives_the_row`).
+
+**Cost.** Two more bindings for each explanation with a call. SQL that carries a definition runs here, and not on PostgreSQL; that is now so also for a function that reads the clock.

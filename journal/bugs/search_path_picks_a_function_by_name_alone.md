@@ -1,6 +1,6 @@
 # With two schemas in the path, `fee(1)` calls `a.fee(numeric)`, though `b.fee(integer)` fits exactly
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -8,6 +8,8 @@ Found by: a tester of 0.6 (a model)
 
 **Cause.** `SearchPath::qualify` (crates/tables/src/schemas.rs) settles a call's schema by its name alone. PostgreSQL compares the candidates of all schemas.
 
-**Fix.** None yet.
+**Fix.** [A call means one function](../a-call-means-one-function.md). The path gives a bare call all its schemas that have the name, and the binder chooses. `DROP FUNCTION` and `GRANT` look through them too.
 
-**Test.** `bugs/open/wrong/search_path_picks_a_function_by_name_alone.py`, which is expected to fail.
+**Test.** `overloads.rs` (`random_overloads_are_chosen_kept_and_dropped_as_in_postgresql`).
+
+**Cost.** None where only one schema has the name.

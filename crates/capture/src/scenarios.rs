@@ -9,8 +9,8 @@ use itertools::Itertools;
 use language::{Class, Command, CreateCapture, CreateScenario, Declaration, Mention, Name, Statement, WhatIf};
 use statement::{Call, Extent, Scope};
 use tables::{
-    Binding, Body, Calls, Describe, Entry, Kind, NamedScenario, PinnedTable, Publication, Reader, Transaction, Uses,
-    WrittenOut, unknown,
+    Binding, Body, Calls, Describe, Entry, Kind, NamedScenario, PinnedTable, Publication, Reader, Settle, Transaction,
+    Uses, WrittenOut, unknown,
 };
 
 use crate::build::in_definition;
@@ -21,8 +21,11 @@ use crate::stored::Capture;
 const USES_MAX: usize = 256;
 const TEXT_BYTES_MAX: usize = 256 << 10;
 
+/// How a session binds parts of a text that is to be stored.
+pub type Trials<'t, 'a> = (&'t Describe<'a>, &'t Settle<'a>);
+
 /// `CREATE SCENARIO`. `text` has its statements as they are to be kept.
-pub async fn create(call: &Call, create: &CreateScenario, text: String, describe: &Describe<'_>) -> Result<()> {
+pub async fn create(call: &Call, create: &CreateScenario, text: String, trials: Trials<'_, '_>) -> Result<()> {
     let name = &create.name.text;
     call.transaction.check_no_identity(Kind::Scenario, name).await?;
     call.transaction.check_no_schema(name).await?;
@@ -30,7 +33,7 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String, describe
     let declarations: Vec<_> =
         entries.iter().filter_map(|entry| Some(&Capture::of(entry).ok()??.declaration)).collect();
     create.what_if.check_parameters(&declarations)?;
-    let body = bind(call, &create.what_if, (text, call.dates), &[], describe).await?;
+    let body = bind(call, &create.what_if, (text, call.dates), &[], trials).await?;
     // Only for its size, and for a ring. Its rights are those of whoever uses it.
     _ = write_out(&call.transaction, create.what_if.clone(), Some(create), Reader::nobody(call.dates)).await?;
 
@@ -45,7 +48,7 @@ pub async fn create(call: &Call, create: &CreateScenario, text: String, describe
 }
 
 /// `REFRESH SCENARIO`, which takes each of its names for what it means today.
-pub async fn refresh(call: &Call, name: &Name, describe: &Describe<'_>) -> Result<()> {
+pub async fn refresh(call: &Call, name: &Name, trials: Trials<'_, '_>) -> Result<()> {
     let old = call.transaction.find(&name.text).await?.ok_or_else(|| unknown(Kind::Scenario, name))?;
     call.user.check_may_remove(&old.entry, Kind::Scenario)?;
     let Body::Scenario(NamedScenario { text, dates, .. }) = &old.entry.body else { unreachable!("it is a scenario") };
@@ -53,7 +56,7 @@ pub async fn refresh(call: &Call, name: &Name, describe: &Describe<'_>) -> Resul
         let Command::CreateScenario(create) = Statement::parse(&NamedScenario::statement(text))?.command else {
             unreachable!("the statement creates a scenario")
         };
-        bind(call, &create.what_if, (create.text, *dates), old.entry.asked(), describe).await
+        bind(call, &create.what_if, (create.text, *dates), old.entry.asked(), trials).await
     };
     let mut entry = Entry::clone(&old.entry);
     entry.body = rebinding.await.map_err(in_definition)?;
@@ -68,10 +71,12 @@ async fn bind(
     what_if: &WhatIf,
     (text, dates): (String, Dates),
     before: &[Binding],
-    describe: &Describe<'_>,
+    (describe, settle): Trials<'_, '_>,
 ) -> Result<Body> {
     let transaction = &call.transaction;
-    let statement = NamedScenario::statement(&text);
+    let callees = settle(NamedScenario::statement(&text)).await?;
+    let statement = callees.text();
+    let text = NamedScenario::text_in(&statement).to_owned();
     let mut names = transaction.bind(&statement, &Mention::all_within(&statement)?).await?;
     for old in before {
         if transaction.find(&old.name).await?.is_none() && transaction.find_by_id(old.id, &old.name).await?.is_some() {
@@ -86,8 +91,8 @@ async fn bind(
             return Err(unknown(Kind::Table, table));
         }
     }
-    let functions = transaction.bind_functions(&statement).await?.into_iter().map(|function| function.name).collect();
-    let calls = Some(Calls::of(&statement, describe).await?);
+    let functions = callees.bindings().into_iter().map(|function| function.name).collect();
+    let calls = Some(Calls { functions: Some(callees.record()), ..Calls::of(&statement, describe).await? });
     Ok(Body::Scenario(NamedScenario { text, names, functions, calls, dates }))
 }
 

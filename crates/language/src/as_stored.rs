@@ -52,7 +52,7 @@ impl CallSite {
 
 /// The columns that a stored text knows an item by.
 pub struct AsStored {
-    /// A view or a scenario, and its name.
+    /// A view, a scenario or a function, and its name.
     pub holder: (Kind, String),
     /// The item's name, unless it is a question.
     pub relation: Option<String>,
@@ -122,7 +122,10 @@ impl AsStored {
         let mut pairs = columns.chunks_exact(2);
         let columns = pairs.by_ref().take_while(|pair| pair[1] != RENAMES);
         let stored = AsStored {
-            holder: ([Kind::View, Kind::Scenario].into_iter().find(|it| it.to_string() == *kind)?, name.clone()),
+            holder: (
+                [Kind::View, Kind::Scenario, Kind::Function].into_iter().find(|it| it.to_string() == *kind)?,
+                name.clone(),
+            ),
             relation: Some(relation.clone()).filter(|name| !name.is_empty()),
             columns: columns.map(|pair| (pair[0].clone(), parse::type_named(&pair[1]))).collect(),
             renames: pairs.map(|pair| (pair[0].clone(), pair[1].clone())).collect(),
@@ -182,7 +185,8 @@ impl AsStored {
 
     /// Whether the error is one that a column gives if it is bound with another type than it had.
     pub fn may_come_from_a_type(error: &Error) -> bool {
-        [Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH, Code::UNSUPPORTED].contains(&error.code)
+        // The last is that of a body which does not fit its function's result.
+        [Code::UNKNOWN_FUNCTION, Code::TYPE_MISMATCH, Code::UNSUPPORTED, Code::new(b"42P13")].contains(&error.code)
     }
 
     /// Whether the binder has found that a plan depends on such a column.

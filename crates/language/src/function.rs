@@ -9,7 +9,8 @@
 //! ```
 //!
 //! So a capture's text has the definition that it was made with, and the tables of a body are found like any others. Only the binder
-//! knows the arguments' types, so a call is given all definitions of its name that could take so many.
+//! knows the arguments' types, so a typed call is given all definitions of its name that could take so many.
+//! A stored text records which one the binder has chosen.
 
 use std::ops::Range;
 
@@ -29,8 +30,12 @@ pub(crate) const DEFINITION: &str = "as defined";
 pub(crate) const CYCLE: &str = "as being defined";
 /// Stands for an overload that cannot be given. It has the signature, and the code, message and hint of the error for calling it.
 pub(crate) const WITHHELD: &str = "as withheld";
-/// The functions that carry a definition.
-pub(crate) const CARRIERS: [&str; 3] = [DEFINITION, CYCLE, WITHHELD];
+/// Comes before several definitions. It has for each the place of its schema among those that were searched.
+pub(crate) const RANKS: &str = "as ranked";
+/// Comes before them in a [trial](crate::Choices). It has the number of the first.
+pub(crate) const TRIAL: &str = "as tried";
+/// The functions that carry definitions.
+pub(crate) const CARRIERS: [&str; 5] = [DEFINITION, CYCLE, WITHHELD, RANKS, TRIAL];
 
 const VARCHAR: &str = "character varying";
 
@@ -154,6 +159,25 @@ impl Signature {
         format!("{}({})", quote(CYCLE), self.heading(name))
     }
 
+    /// One that takes and gives the same types, and reads nothing.
+    pub fn stub(&self, name: &str) -> String {
+        let nulls = |count: usize| vec!["NULL"; count].join(", ");
+        let body = match &self.returns {
+            Returns::Value(_) => nulls(1),
+            Returns::SetOf(_) => format!("(SELECT {})", nulls(1)),
+            Returns::Table(columns) => format!("(SELECT {})", nulls(columns.len())),
+        };
+        format!("{}({}, {body}{})", quote(DEFINITION), self.heading(name), ", NULL".repeat(self.defaults()))
+    }
+
+    /// A query that needs all that a function with this signature gives, for arguments that are no constants.
+    pub fn call_of(&self, name: &str) -> String {
+        let row = self.parameters.iter().map(|parameter| format!(", NULL::{}", parameter.ty.name())).join("");
+        let arguments = (0..self.parameters.len()).map(|at| format!("given.column{}", at + 2)).join(", ");
+        let name = crate::quote_with_schema(name);
+        format!("SELECT result.* FROM (VALUES (1{row}), (2{row})) AS given, {name}({arguments}) AS result")
+    }
+
     /// The same without its body. A call that means it gets the error.
     pub fn withheld(&self, name: &str, error: &Error) -> String {
         let parts = [error.code.as_str(), &error.message, error.hint.as_deref().unwrap_or_default()];
@@ -194,6 +218,12 @@ pub fn is_identity(name: &str) -> bool {
     let Some((_, types)) = name.strip_suffix(')').and_then(|name| name.rsplit_once('(')) else { return false };
     let is_a_type = |name: &str| crate::parse::type_named(name).is_some_and(|ty| ty.name() == name);
     types.is_empty() || types.replace(VARCHAR, Type::Text.name()).split(", ").all(is_a_type)
+}
+
+/// Whether a bare call of the function that has this whole name would go to one of PostgreSQL's.
+pub fn is_hidden_by_built_in(name: &str) -> bool {
+    let bare = name.rsplit('.').next().unwrap_or_default();
+    is_built_in(bare) && !ANSWER_FUNCTIONS.contains(&bare)
 }
 
 /// Whether a call of this name is never one of a user's function.
@@ -243,10 +273,37 @@ impl FunctionCall {
         Ok(all)
     }
 
+    /// Its name without any schema.
+    pub fn bare_name(&self) -> &str {
+        self.name.bare_name()
+    }
+
     /// Where these definitions go, and what is written there.
     pub fn given(&self, definitions: &[String]) -> (u32, String) {
         (self.inside, definitions.join(", ") + if self.arguments > 0 { ", " } else { "" })
     }
+}
+
+/// What has the binder choose among the definitions after it as PostgreSQL does. Each has the place of its schema in the search path.
+pub fn ranks(ranks: &[usize]) -> String {
+    format!("{}({})", quote(RANKS), ranks.iter().format(", "))
+}
+
+/// What has the binder [tell](crate::Choices) which of the definitions after it it has chosen. They are numbered from `first` on.
+pub fn trial(first: usize) -> String {
+    format!("{}({first})", quote(TRIAL))
+}
+
+/// A function's [query](CreateFunction::query_text) up to the end of its body, and the rest, which has its defaults.
+pub fn split_at_defaults(query: &str) -> Result<(&str, &str)> {
+    let mut depth = 0;
+    let mut commas = raw_tokens(query)?.into_iter().filter(|it| {
+        depth += i32::from(matches!(it.token, Token::LParen | Token::LBracket));
+        depth -= i32::from(matches!(it.token, Token::RParen | Token::RBracket));
+        depth == 1 && it.token == Token::Comma
+    });
+    let after_body = commas.nth(1).and_then(|comma| query.char_indices().nth(start(comma.span) as usize - 1));
+    Ok(query.split_at(after_body.map_or(query.len(), |(at, _)| at)))
 }
 
 /// A text as it was before its calls were given definitions.
@@ -257,19 +314,6 @@ pub fn without_definitions(text: String) -> String {
     }
     let is_kept = |(_, at): &(char, u32)| !spans.iter().any(|span| span.contains(at));
     text.chars().zip(1..).filter(is_kept).map(|it| it.0).collect()
-}
-
-/// Whether a call that has the `given` definition means what one with the `captured` does. An overload that was withheld was not called.
-pub fn stands_for(given: &str, captured: &str) -> bool {
-    let heading = |text: &str| raw_tokens(text).ok()?.into_iter().nth(2).map(|it| it.token);
-    given == captured || (captured.starts_with(&quote(WITHHELD)) && heading(given) == heading(captured))
-}
-
-/// The definitions that a text's own calls have been given, each as it is written there but for its seals.
-pub fn definitions_in(text: &str) -> Vec<String> {
-    let text = &crate::without_seals(text);
-    let written = |span: Range<u32>| String::from_iter(text.chars().skip(span.start as usize - 1).take(span.len()));
-    spans_of_definitions(text).into_iter().map(|span| written(span).trim_end_matches([',', ' ']).to_owned()).collect()
 }
 
 /// Each with the comma after it.

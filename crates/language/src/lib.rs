@@ -35,6 +35,7 @@ pub use answer::Answer;
 pub use as_stored::{AsStored, CallSite};
 pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
+pub use bind::overloads::Choices;
 pub use bind::types::declared as declared_type;
 pub use bind::{
     Argument, Binder, Declared, Mark, PROPOSED, Relations, Report, Shown, Taken, Traceable, UniqueKey,
@@ -44,8 +45,8 @@ pub use constraint::{CheckText, DropIndex, KeyKind, ReferenceOptions, WrittenCon
 pub use declaration::{Action, Class, Declaration, Definition, Domain, Parameter};
 pub use external::{CatalogTable, CreateExternalTable, StoredAs, Whereabouts};
 pub use function::{
-    CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, definitions_in, function_name,
-    identity_of_texts, is_built_in, is_identity, stands_for, without_definitions,
+    CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, function_name, identity_of_texts, is_built_in,
+    is_hidden_by_built_in, is_identity, ranks, split_at_defaults, trial, without_definitions,
 };
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;

@@ -5,17 +5,14 @@
 
 use algebra::Distribution;
 use exact::{Code, Column, Dates, Error, Expr, Result};
-use language::{
-    AlterTable, Alteration, AsStored, DropNames, Name, Statement, Table, TableColumn, Written, WrittenConstraint,
-    quote_with_schema,
-};
+use language::{AlterTable, Alteration, AsStored, DropNames, Name, Table, TableColumn, Written, WrittenConstraint};
 use load::Loader;
 use statement::Call;
 use tables::{Entry, Kind, unknown};
 
-use crate::dispatch::describe;
 use crate::names::Resolver;
 use crate::outcome::Outcome;
+use crate::trial::bind_definition;
 use crate::{constraints, definition};
 
 /// In the order in which they are made.
@@ -244,35 +241,43 @@ impl Shape<'_> {
     }
 }
 
-/// Drops the views that need a column which the `new` table lacks. The binder tells which, and one that it cannot judge is an error.
+/// Drops the views and functions that need a column which the `new` table lacks. The binder tells which, and one that it cannot judge is an error.
 async fn drop_broken_views(call: &Call, resolver: Resolver<'_>, new: &Entry) -> Result<()> {
     let (before, after) = (call.transaction.frozen().await?, call.transaction.frozen().await?);
     after.put(new.clone(), vec![]);
     // A lost column is bound without its type. Inside a question only words tell, and those prove nothing.
     let is_proof = |error: &Error| AsStored::is_lost(error) || AsStored::may_come_from_a_type(error);
-    let mut names = vec![];
+    let mut broken = vec![];
     for view in call.transaction.views_over(new.id).await? {
-        let name = &view.table.name;
-        let statement = Statement::parse(&format!("SELECT * FROM {}", quote_with_schema(name)))?;
-        let resolver = Resolver { scenario: None, is_for_client: false, ..resolver };
-        let bound = |transaction| describe(Resolver { transaction, ..resolver }, &statement, 0);
+        let bound = |transaction| bind_definition(Resolver { transaction, ..resolver }, Entry::clone(&view));
         match bound(&after).await {
-            Ok(_) => {}
-            Err(error) if is_proof(&error) && bound(&before).await.is_ok() => {
-                call.notice(format!("drop cascades to view {name}"));
-                names.push(Name { text: name.clone(), position: 1 });
-            }
+            Ok(()) => {}
+            Err(error) if is_proof(&error) && bound(&before).await.is_ok() => broken.push(view.clone()),
             // A question keeps no column from being dropped.
             Err(error) if error.code == Code::UNKNOWN_COLUMN => {}
-            Err(_) => return Err(may_depend(name, "a column that is to be dropped")),
+            Err(_) => return Err(may_depend(&view, "a column that is to be dropped")),
         }
     }
-    crate::drop::drop(call, &DropNames { kind: Kind::View, names, if_exists: false, cascade: true }).await.map(drop)
+    for entry in broken {
+        // An earlier one may have taken it along.
+        if call.transaction.find(&entry.table.name).await?.is_some() {
+            call.notice(format!("drop cascades to {} {}", entry.kind(), entry.table.name));
+            let names = vec![Name { text: entry.table.name.clone(), position: 1 }];
+            crate::drop::drop(
+                call,
+                resolver,
+                &DropNames { kind: entry.kind(), names, if_exists: false, cascade: true },
+            )
+            .await?;
+        }
+    }
+    Ok(())
 }
 
-fn may_depend(view: &str, on: &str) -> Error {
-    Error::new(Code::new(b"2BP01"), format!("view {view} may depend on {on}"))
-        .with_hint("Drop the view, and create it again afterwards.")
+fn may_depend(view: &Entry, on: &str) -> Error {
+    let (kind, name) = (view.kind(), &view.table.name);
+    Error::new(Code::new(b"2BP01"), format!("{kind} {name} may depend on {on}"))
+        .with_hint(format!("Drop the {kind}, and create it again afterwards."))
 }
 
 /// Fails if a view or the partition key needs the column to stay as it is.
@@ -281,7 +286,7 @@ pub(crate) async fn check_unused(call: &Call, entry: &Entry, position: usize) ->
     for view in call.transaction.views_over(entry.id).await? {
         let mut inputs = view.view().into_iter().flat_map(|view| &view.inputs);
         if inputs.any(|input| input.columns.iter().any(|column| column.id == id)) {
-            return Err(may_depend(&view.table.name, &format!("column \"{column}\"")));
+            return Err(may_depend(&view, &format!("column \"{column}\"")));
         }
     }
     check_is_no_partition_key(entry, position)

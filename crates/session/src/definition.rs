@@ -131,13 +131,13 @@ pub(crate) async fn create_view(
         true => query,
         false => format!("SELECT * FROM ({query}) AS query ({})", columns.join(", ")),
     };
-    let calls = Some(Calls::of(&query, &*crate::view_columns::describer(resolver)).await?);
+    let callees = crate::trial::settler(resolver)(query).await?;
+    let calls = Calls::of(&callees.text(), &*crate::view_columns::describer(resolver)).await?;
     let view = View {
         has_lasting_types,
-        calls,
         dates: call.dates,
         is_written: true,
-        ..call.transaction.view_of(query).await?
+        ..call.transaction.view_of(&callees, calls).await?
     };
     if !is_temporary(name) && view.inputs.iter().chain(&view.asked).any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));

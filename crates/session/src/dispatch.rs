@@ -17,6 +17,7 @@ use crate::access::{self, Writes};
 use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
 use crate::resolve::Resolved;
+use crate::trial::settler;
 use crate::view_columns::{committed_columns, describer};
 use crate::{alter, change, date_style, definition, drop, external, purge, query, questions};
 
@@ -207,6 +208,7 @@ pub(crate) fn run_inside<'a>(
             captured_by: call.has_captured_types.then_some(call),
             is_for_client: true,
             described_in: Some(call),
+            choices: None,
         };
         let has_untyped = || call.arguments.iter().any(|argument| matches!(argument, Argument::Untyped(_)));
         let as_described = match statement.command {
@@ -420,7 +422,7 @@ async fn carry_out(
             definition::create_schema(call, name, *if_not_exists, owner.as_ref()).await
         }
         Command::Annotate(annotate) => access::annotate(call, annotate).boxed().await,
-        Command::Drop(drop) => drop::drop(call, drop).await,
+        Command::Drop(drop) => drop::drop(call, resolver, drop).boxed().await,
         Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
         Command::Backup { path } => backup::back_up(call, loader, path).boxed().await.map(Outcome::Rows),
         Command::ShowBackups(path) => backup::list(call, loader, path).boxed().await.map(Outcome::Rows),
@@ -456,12 +458,12 @@ async fn carry_out(
         }
         Command::CreateScenario(create) => {
             let text = resolved.kept_text.clone().expect("it is a scenario's statement");
-            scenarios::create(call, create, text, &*describer(resolver))
+            scenarios::create(call, create, text, (&*describer(resolver), &*settler(resolver)))
                 .boxed()
                 .await
                 .map(|()| Outcome::Done("CREATE SCENARIO".into()))
         }
-        Command::RefreshScenario(name) => scenarios::refresh(call, name, &*describer(resolver))
+        Command::RefreshScenario(name) => scenarios::refresh(call, name, (&*describer(resolver), &*settler(resolver)))
             .boxed()
             .await
             .map(|()| Outcome::Done("REFRESH SCENARIO".into())),

@@ -7,9 +7,11 @@ use language::DropNames;
 use statement::{Call, Role};
 use tables::{Entry, Id, Kind, UNREADABLE, schema_entry, unknown};
 
+use crate::names::Resolver;
 use crate::outcome::Outcome;
+use crate::trial;
 
-pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
+pub(crate) async fn drop(call: &Call, resolver: Resolver<'_>, drop: &DropNames) -> Result<Outcome> {
     let kind = drop.kind;
     let mut dropped = vec![];
     for name in &drop.names {
@@ -38,10 +40,16 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
             Err(error) => return Err(error),
         }
     }
+    let before = Resolver { transaction: &call.transaction.frozen().await?, ..resolver };
     dropped.iter().for_each(|(key, _)| call.transaction.remove(key));
     let mut gone = vec![];
     while let Some((name, id)) = dropped.pop() {
         for dependent in dependents(call, &name, id).await? {
+            if let Some(function) = id.filter(|_| language::is_identity(&name))
+                && !Box::pin(is_called_by(call, before, (&name, function), &dependent)).await?
+            {
+                continue;
+            }
             let described = format!("{} {}", dependent.kind(), dependent.table.name);
             if !drop.cascade {
                 let message =
@@ -59,6 +67,33 @@ pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
         crate::constraints::forget_tables(call, &gone, drop.cascade).await?;
     }
     Ok(Outcome::Done(format!("DROP {}", kind.to_string().to_uppercase())))
+}
+
+/// Whether a view or a function that depends on a function which is being dropped needs just that overload. Fails if nobody can tell.
+async fn is_called_by(call: &Call, before: Resolver<'_>, (name, id): (&str, Id), dependent: &Entry) -> Result<bool> {
+    if before.transaction.find(name).await?.is_none_or(|found| found.entry.kind() != Kind::Function) {
+        return Ok(true);
+    }
+    let callees = trial::callees_of(before, dependent, &call.transaction).await?;
+    let calls = Vec::from_iter(callees.that_may_mean(id));
+    for candidates in &calls {
+        let mut has_another = false;
+        for other in *candidates {
+            has_another |= call.transaction.find(&other.table.name).await?.is_some();
+        }
+        if !has_another {
+            return Ok(true);
+        }
+    }
+    if calls.is_empty() {
+        return Ok(false);
+    }
+    let (kind, dependent) = (dependent.kind(), &dependent.table.name);
+    Err(Error::new(
+        Code::new(b"2BP01"),
+        format!("cannot drop function {name} because {kind} {dependent} may depend on it"),
+    )
+    .with_hint(format!("One of its calls can mean several overloads. Drop the {kind} first, or them all together.")))
 }
 
 /// What a schema holds, or the views over a relation. A capture depends on nothing: it answers without its tables.

@@ -1,29 +1,40 @@
 //! `CREATE FUNCTION`.
 
 use exact::{Code, Error, Result};
-use language::{Command, CreateFunction, Mention, Privilege, Signature, Statement, Table, is_built_in, is_temporary};
+use language::{
+    Command, CreateFunction, Mention, Privilege, Signature, Statement, Table, is_built_in, is_hidden_by_built_in,
+    is_temporary,
+};
 use statement::Call;
-use tables::{Body, Entry, Grant, Kind, Transaction, View};
+use tables::{Body, Calls, Entry, Grant, Kind, Transaction, View};
 
-use crate::access;
 use crate::names::Resolver;
 use crate::outcome::Outcome;
 use crate::resolve::without_position;
+use crate::{access, trial};
 
 pub(crate) async fn create(call: &Call, resolver: Resolver<'_>, create: &CreateFunction) -> Result<Outcome> {
     let CreateFunction { name, signature, .. } = create;
-    if is_built_in(&name.text) {
-        let refusal = Error::unsupported(format_args!("a function with the name of the built-in {}", name.text));
-        return Err(refusal.with_hint("Choose another name.").at(name.position));
-    }
     let identity = signature.identity(&name.text);
     let old_identity = call.transaction.identity_meant(&identity).await?;
     let old = call.transaction.find(&old_identity).await?.map(|found| found.entry);
+    if is_built_in(&name.text) || (old.is_none() && is_hidden_by_built_in(&name.text)) {
+        let bare = name.text.rsplit('.').next().unwrap_or_default();
+        let refusal = Error::unsupported(format_args!("a function with the name of the built-in {bare}"));
+        return Err(refusal.with_hint("Choose another name.").at(name.position));
+    }
     let mut entry = Entry::new(call.user.reference(), Table::of_fields(&identity, &[]), vec![], Body::Schema);
     match &old {
         Some(old) if create.or_replace => {
             call.user.check_may_remove(old, Kind::Function)?;
-            check_replaces(signature, old.signature().expect("it is a function"))?;
+            let old_signature = old.signature().expect("it is a function");
+            check_replaces(signature, old_signature)?;
+            // It could take calls from other overloads, in a text that has not recorded each call's.
+            if signature.defaults() > old_signature.defaults() {
+                for caller in call.transaction.views_over(old.id).await? {
+                    trial::callees_of(resolver, &caller, &call.transaction).await?;
+                }
+            }
         }
         Some(_) => return Err(Error::new(Code::new(b"42723"), format!("function {old_identity} already exists"))),
         None => {
@@ -34,7 +45,7 @@ pub(crate) async fn create(call: &Call, resolver: Resolver<'_>, create: &CreateF
     }
     let resolver = Resolver { scenario: None, ..resolver };
     let mut text = stored_text(call, resolver, create).await.map_err(without_position)?;
-    text.inputs.retain(|input| !signature.is_quoted && input.name != old_identity);
+    text.inputs.retain(|input| input.name != old_identity);
     entry.body = Body::Function(signature.clone(), text);
     let entry = match old {
         Some(old) => entry.succeeding(&old),
@@ -61,13 +72,20 @@ async fn stored_text(call: &Call, resolver: Resolver<'_>, create: &CreateFunctio
     if is_temporary(&create.name.text) || Mention::all_in(&query)?.iter().any(|mention| is_temporary(&mention.name)) {
         return Err(Error::unsupported("a function that is temporary, or reads what is"));
     }
-    let text = View { dates: call.dates, is_written: true, ..call.transaction.view_of(query).await? };
+    let mut callees = call.transaction.callees(&query, None).await?;
+    if create.signature.is_quoted {
+        callees.leave_open(language::split_at_defaults(&query)?.0.chars().count());
+    }
+    let callees = trial::settled(resolver, callees).await?;
+    let text =
+        View { dates: call.dates, is_written: true, ..call.transaction.view_of(&callees, Calls::default()).await? };
     let mut captures = vec![];
     for binding in text.inputs.iter().filter(|_| create.signature.is_quoted).chain(&text.asked) {
         let found = call.transaction.find_by_id(binding.id, &binding.name).await?;
         captures.extend(found.filter(|found| found.entry.kind() == Kind::Capture).map(|_| binding.clone()));
     }
-    Ok(View { asked: captures, ..text })
+    let inputs = if create.signature.is_quoted { callees.bindings() } else { text.inputs };
+    Ok(View { inputs, asked: captures, ..text })
 }
 
 async fn check(call: &Call, resolver: Resolver<'_>, query: &str) -> Result<()> {

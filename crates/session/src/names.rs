@@ -39,6 +39,8 @@ pub(crate) struct Resolver<'a> {
     pub is_for_client: bool,
     /// Tells whether a right that a block's snapshot has still holds. It may be absent outside a block.
     pub described_in: Option<&'a statement::Call>,
+    /// Present in a trial.
+    pub choices: Option<&'a language::Choices>,
 }
 
 impl<'a> Resolver<'a> {
@@ -53,7 +55,8 @@ impl<'a> Resolver<'a> {
 
     /// For a statement that is only described, at this point.
     pub fn binder(&self, scope: &'a Scope, point: &[Coordinate]) -> Binder<'a> {
-        let mut binder = Binder::new(scope, self.arguments).at_time(self.transaction.began_at).with_dates(self.dates);
+        let binder = Binder::new(scope, self.arguments).at_time(self.transaction.began_at).with_dates(self.dates);
+        let mut binder = binder.noting(self.choices);
         binder.move_to(point.to_vec());
         binder
     }

@@ -48,6 +48,7 @@ pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
                 captured_by: None,
                 described_in: None,
                 is_for_client: false,
+                choices: None,
             };
             today.transaction.open_fresh().await?;
             // The strings of a call follow its asker's search path.

@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use exact::{Code, Error, Result};
-use language::{FunctionCall, Kind, Name, Signature, function_name, identity_of_texts};
+use language::{FunctionCall, Kind, Name, Signature, function_name, identity_of_texts, in_schema};
 
 use crate::entry::{Body, Entry};
-use crate::records::Binding;
 use crate::reference::Mismatch;
 use crate::transaction::Transaction;
 
@@ -37,10 +36,22 @@ impl Transaction {
 
     /// The name of the entry that a statement means, which may have left the types out.
     pub async fn function_meant(&self, name: &Name) -> Result<String> {
-        match &self.functions_named(&name.text).await?[..] {
-            [] => self.identity_meant(&name.text).await,
-            [only] => Ok(only.table.name.clone()),
-            _ => Err(Error::new(Code::new(b"42725"), format!("function name \"{}\" is not unique", name.text))
+        let (mut all, names) = (Vec::<String>::new(), in_each_schema(&name.text));
+        let types = |identity: &str| identity[function_name(identity).len()..].to_owned();
+        for name in &names {
+            let mut own = Vec::from_iter(self.functions_named(name).await?.iter().map(|it| it.table.name.clone()));
+            let identity = self.identity_meant(name).await?;
+            own.extend(
+                self.find_readable(&identity).await?.filter(|it| it.entry.signature().is_some()).map(|_| identity),
+            );
+            // One of an earlier schema hides those with its types.
+            own.retain(|own| all.iter().all(|earlier| types(earlier) != types(own)));
+            all.extend(own);
+        }
+        match &all[..] {
+            [] => Ok(names[0].clone()),
+            [only] => Ok(only.clone()),
+            _ => Err(Error::new(Code::new(b"42725"), format!("function name \"{}\" is not unique", names[0]))
                 .with_hint("List the types of its parameters.")
                 .at(name.position)),
         }
@@ -59,14 +70,17 @@ impl Transaction {
         Ok(identity.to_owned())
     }
 
-    /// Those that a call could mean, whatever the types of its arguments.
+    /// Those that a call could mean, whatever the types of its arguments, in the order of their schemas.
     pub(crate) async fn functions_for(&self, call: &FunctionCall) -> Result<Vec<Arc<Entry>>> {
-        let mut functions = self.functions_named(&call.name.name).await?;
+        let mut functions = vec![];
+        for name in in_each_schema(&call.name.name) {
+            functions.extend(self.functions_named(&name).await?);
+        }
         functions.retain(|entry| entry.signature().is_some_and(|signature| signature.takes(call.arguments)));
         Ok(functions)
     }
 
-    /// The same for a call in the text of this view, function or named scenario. It keeps to those that there were, if it has recorded any.
+    /// The same for a call in a text of format 4, which keeps to all those that there were for any of its calls.
     pub(crate) async fn functions_as_stored(&self, call: &FunctionCall, holder: &Entry) -> Result<Vec<Arc<Entry>>> {
         let mut functions = self.functions_for(call).await?;
         if let Body::Scenario(scenario) = &holder.body {
@@ -85,7 +99,7 @@ impl Transaction {
 
     /// The function that a scenario has recorded by this identity, among `all` of its own. One that had not recorded its `varchar`s
     /// gets them into its name when it is replaced.
-    async fn function_known_as(&self, identity: &str, all: &[String]) -> Result<Option<Arc<Entry>>> {
+    pub(crate) async fn function_known_as(&self, identity: &str, all: &[String]) -> Result<Option<Arc<Entry>>> {
         if let Some(found) = self.find(identity).await?.filter(|found| found.entry.kind() == Kind::Function) {
             return Ok(Some(found.entry));
         }
@@ -93,23 +107,12 @@ impl Transaction {
         heirs.retain(|it| identity_of_texts(&it.table.name) == identity && !all.contains(&it.table.name));
         Ok(heirs.pop().filter(|_| heirs.is_empty()))
     }
+}
 
-    /// Those that the calls of a text could mean, which is to be stored.
-    pub async fn bind_functions(&self, query: &str) -> Result<Vec<Binding>> {
-        // A string is bound anew at each reading, so a call in it would go over to functions that are made later.
-        // One that cannot be read is refused, in better words, when it is described.
-        if let Some(call) = FunctionCall::in_strings(query).unwrap_or_default().first() {
-            let refusal = Error::unsupported(format_args!("storing a call of \"{}\" inside a string", call.name.name));
-            return Err(refusal.with_hint("Write the question itself: FROM (WHAT IF (…) TABLE capture)."));
-        }
-        let mut bindings: Vec<Binding> = vec![];
-        for call in FunctionCall::all_within(query)? {
-            for function in self.functions_for(&call).await? {
-                if bindings.iter().all(|known| known.id != function.id) {
-                    bindings.push(Binding { name: function.table.name.clone(), id: function.id, columns: vec![] });
-                }
-            }
-        }
-        Ok(bindings)
+/// The whole names that a function's name stands for. That is several if the search path has given it several schemas, as in `a.public.fee`.
+pub(crate) fn in_each_schema(name: &str) -> Vec<String> {
+    match name.rsplit_once('.') {
+        Some((schemas, bare)) => schemas.split('.').map(|schema| in_schema(schema, bare)).collect(),
+        None => vec![name.to_owned()],
     }
 }

@@ -1,5 +1,6 @@
 //! What the entries of tables, captures and views record about themselves.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -178,6 +179,10 @@ pub struct Calls {
     /// Whether the text is of format 1, and its migration has yet to record them.
     #[serde(default)]
     pub is_of_format_1: bool,
+    /// For each bare name and each call of it in turn, the identity of the function that the call means. It has several if the binder could
+    /// not choose yet, and none if it is looked up at each use. Absent for a text of format 4, which has only one list for all its calls.
+    #[serde(default)]
+    pub functions: Option<BTreeMap<String, Vec<Vec<String>>>>,
 }
 
 /// What a name in a stored text meant when that was stored.

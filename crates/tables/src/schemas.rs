@@ -193,11 +193,17 @@ impl SearchPath {
                 in_schema(schema.ok_or_else(none)?, &mention.name)
             }
             _ if mention.role == Role::Called => {
-                let mut candidates = self.schemas.iter().map(|schema| in_schema(schema, &mention.name));
-                let Some(found) = candidates.find(|name| mention.is_bare && self.has_function(name)) else {
+                // Only the binder can choose among the functions of several schemas, so the name gets them all.
+                let mut schemas: Vec<&str> = vec![];
+                for schema in self.schemas.iter().filter(|_| mention.is_bare) {
+                    if !schemas.contains(&schema.as_str()) && self.has_function(&in_schema(schema, &mention.name)) {
+                        schemas.push(schema);
+                    }
+                }
+                if schemas.is_empty() {
                     return Ok(None);
-                };
-                found
+                }
+                in_schema(&schemas.join("."), &mention.name)
             }
             _ if mention.is_bare => self.find(&mention.name),
             // In a named scenario's schema, a capture is found as it would be without.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use exact::Result;
 use language::Mention;
 
+use crate::callees::Callees;
 use crate::entry::Entry;
-use crate::records::{Id, View};
+use crate::records::{Calls, Id, View};
 use crate::transaction::Transaction;
 
 impl View {
@@ -19,8 +20,9 @@ impl View {
 }
 
 impl Transaction {
-    /// A view of this query, over the entries that its names stand for now.
-    pub async fn view_of(&self, query: String) -> Result<View> {
+    /// A view of the query that has these callees and these `calls`, over the entries that its names stand for now.
+    pub async fn view_of(&self, callees: &Callees, calls: Calls) -> Result<View> {
+        let query = callees.text();
         let (mut read, mut asked) = (vec![], vec![]);
         for mut mention in Mention::all_within(&query)? {
             if mention.is_in_question || self.find(&mention.name).await?.is_none() {
@@ -32,10 +34,10 @@ impl Transaction {
         }
         Ok(View {
             has_lasting_types: false,
-            calls: None,
+            calls: Some(Calls { functions: Some(callees.record()), ..calls }),
             dates: Default::default(),
             is_written: false,
-            inputs: [self.bind(&query, &read).await?, self.bind_functions(&query).await?].concat(),
+            inputs: [self.bind(&query, &read).await?, callees.bindings()].concat(),
             asked: self.bind(&query, &asked).await?,
             query,
             refusal: None,

@@ -41,6 +41,11 @@ impl NamedScenario {
     pub fn statement(text: &str) -> String {
         format!("{SCENARIO_HEAD}{text}")
     }
+
+    /// The reverse.
+    pub fn text_in(statement: &str) -> &str {
+        &statement[SCENARIO_HEAD.len()..]
+    }
 }
 
 impl Transaction {
@@ -204,8 +209,9 @@ impl<'w> Writer<'w> {
             }
             let mut definitions = vec![];
             // The questions of a statement that is typed are written out as they are asked.
-            for call in if holder.is_some() { FunctionCall::all_within(text)? } else { FunctionCall::all_in(text)? } {
-                let own = self.definitions_for(&call, holder).await;
+            let calls = if holder.is_some() { FunctionCall::all_within(text)? } else { FunctionCall::all_in(text)? };
+            for (call, candidates) in self.transaction.candidates(calls, holder).await? {
+                let own = self.definitions_for(&call, candidates).await;
                 let own = own.map_err(|error| Error { position: Some(call.name.position()), ..error })?;
                 own.iter().try_for_each(|definition| count(&mut added_bytes, definition, "functions"))?;
                 definitions.extend((!own.is_empty()).then(|| call.given(&own)));

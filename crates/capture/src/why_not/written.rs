@@ -9,8 +9,8 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use language::tokens::name_behind_alias;
 use language::{
-    AsStored, Binder, Command, CreateCapture, Field, Mention, OperatorKind, Query, Relations, Rewritten, Role,
-    Statement, definitions_in, quote_with_schema, without_definitions,
+    AsStored, Binder, Choices, Command, CreateCapture, Field, Mention, OperatorKind, Query, Relations, Rewritten, Role,
+    Statement, quote_with_schema, without_definitions,
 };
 use statement::Call;
 use tables::{CapturedTables, Found, Reader};
@@ -18,6 +18,7 @@ use whynot::{Outline, Relaxations, Set};
 
 use crate::ask::Asked;
 use crate::data_error::unless_about_data;
+use crate::meaning::plain_form;
 use crate::stored::Capture;
 
 /// Whether each limit has a position of its own, as it may not in a capture of version 0.2.
@@ -43,18 +44,33 @@ pub(super) async fn for_today(call: &Call, capture: &Found, sql: String) -> Resu
     Ok(setting + &sql)
 }
 
-/// The query without its functions' definitions, if its calls would be given just the captured ones again.
+/// The query without its functions' definitions, if it is bound to the same plan with today's.
 async fn with_plain_calls(call: &Call, capture: &Found, sql: String) -> String {
-    let (count, origin) = (definitions_in(&sql).len(), capture.entry.origin().expect("it is a capture"));
-    if count == 0 {
+    let (plain, dates) = (without_definitions(sql.clone()), dates_of(capture));
+    if plain == sql {
         return sql;
     }
-    let plain = without_definitions(sql.clone());
+    let comparing = async {
+        let today = call.transaction.write_out(&plain, Reader::nobody(dates)).await?.text.text;
+        // Both have the names of today, so a name that has passed to another table or column makes another plan.
+        let mut tables = Capture::of(&capture.entry)?.expect("it is a capture").declaration.tables.clone();
+        for name in &Statement::parse(&sql)?.relations() | &Statement::parse(&today)?.relations() {
+            tables.extend(call.transaction.find(&name).await?.map(|found| (name, found.entry.table.clone())));
+        }
+        let form = |text: &str| bound(&tables, text, dates).map(|query| (plain_form(query.plan), query.fields));
+        if form(&sql)? != form(&today)? {
+            return Ok(None);
+        }
+        let (mut callees, choices) = (call.transaction.callees(&plain, None).await?, Choices::default());
+        if !callees.are_settled() {
+            let tried = call.transaction.write_out(&callees.with_stubs(), Reader::nobody(dates)).await?.text.text;
+            _ = bound_by(Binder::new(&tables, &[]).with_dates(dates).noting(Some(&choices)), &tried);
+            callees.keep(&choices);
+        }
+        Result::<_>::Ok(Some(callees.text()))
+    };
     // Whatever keeps today's from being told, the captured ones are right.
-    let Ok(today) = call.transaction.write_out(&plain, Reader::nobody(origin.dates)).await else { return sql };
-    let (given, captured) = (definitions_in(&today.text.text), definitions_in(&origin.over_tables));
-    let is_captured = |given: &String| captured.iter().any(|captured| language::stands_for(given, captured));
-    if given.len() == count && given.iter().all(is_captured) { plain } else { sql }
+    Box::pin(comparing).await.ok().flatten().unwrap_or(sql)
 }
 
 /// What has to come before the capture's query, if that would mean something else in the asker's time zone.
@@ -104,8 +120,12 @@ async fn with_names_of_today(call: &Call, capture: &Found, sql: String) -> Resul
 }
 
 fn bound(tables: &dyn Relations, sql: &str, dates: Dates) -> Result<Query> {
+    bound_by(Binder::new(tables, &[]).with_dates(dates), sql)
+}
+
+fn bound_by(mut binder: Binder, sql: &str) -> Result<Query> {
     match Statement::parse(sql)?.command {
-        Command::Select { select, .. } => Binder::new(tables, &[]).with_dates(dates).query(&select),
+        Command::Select { select, .. } => binder.query(&select),
         _ => Err(Error::internal("it is no query")),
     }
 }

@@ -10,13 +10,14 @@ use super::aggregate::no_such_function;
 use super::call::plain_arguments;
 use super::character::TextType;
 use super::order::Consumer;
+use super::overloads::{self, Candidate, Spelled};
 use super::parameters::Parameters;
 use super::scope::{Clause, Columns, Scope};
 use super::typing::Operand;
 use crate::build::decorrelate::{Decorrelator, SubqueryKind};
 use crate::build::expr::{is_null, not};
 use crate::build::inherit::nested_loop_side;
-use crate::function::{CARRIERS, DEFINITION, WITHHELD};
+use crate::function::{CARRIERS, DEFINITION, RANKS, TRIAL, WITHHELD};
 use crate::{FunctionParameter, Name, Returns, Signature, parse};
 
 const BODY: Clause = Clause::Row("this body of a function");
@@ -67,7 +68,6 @@ pub(super) fn has_definitions(arguments: &[FunctionArg]) -> bool {
 
 impl<'q> Definition<'q> {
     fn of(call: &'q ast::Function) -> Result<Definition<'q>> {
-        let malformed = || Error::new(Code::SYNTAX, "this is no function's definition");
         let mut parts = plain_arguments(DEFINITION, call)?.into_iter();
         let Some(ast::Expr::Value(heading)) = parts.next() else { return Err(malformed()) };
         let (name, signature) = parse::heading(&heading.value.clone().into_string().ok_or_else(malformed)?)?;
@@ -95,17 +95,18 @@ impl<'q> Definition<'q> {
         (places.iter().all_unique() && (0..parameters.len()).all(is_filled)).then_some(places)
     }
 
-    /// PostgreSQL takes the most arguments as they are, then the most to a preferred type, and a quoted literal rather as text.
-    fn fit(&self, arguments: &[(Option<&str>, Operand)], are_varchar: &[Option<bool>], places: &[usize]) -> [usize; 4] {
+    /// The rule for definitions that are not ranked, as those of a text that was stored in format 4. It never finds a call ambiguous
+    /// that was not so then. It takes the most arguments as they are, then the most to a preferred type, and a quoted literal rather as text.
+    fn fit(&self, arguments: &[(Option<&str>, Operand)], places: &[usize]) -> [usize; 4] {
         let mut fit = [0; 4];
-        for (((_, operand), own_is_varchar), place) in arguments.iter().zip(are_varchar).zip(places) {
-            let FunctionParameter { ty, is_varchar, .. } = self.signature.parameters[*place];
-            let is_preferred = matches!(ty, Type::Float8 | Type::Text | Type::Timestamptz) && is_varchar != Some(true);
-            let is_of_its_kind = own_is_varchar.zip(is_varchar).is_none_or(|(own, declared)| own == declared);
+        for ((_, operand), place) in arguments.iter().zip(places) {
+            let ty = self.signature.parameters[*place].ty;
+            let is_preferred = matches!(ty, Type::Float8 | Type::Text | Type::Timestamptz);
             match operand.ty() {
-                Some(own) if is_of(own, ty) && is_of_its_kind => fit[0] += 1,
+                Some(own) if is_of(own, ty) => fit[0] += 1,
                 Some(_) => fit[1] += usize::from(is_preferred),
-                None => (fit[2], fit[3]) = (fit[2] + usize::from(ty == Type::Text), fit[3] + usize::from(is_preferred)),
+                None if ty == Type::Text => fit[2] += 1,
+                None => fit[3] += usize::from(is_preferred),
             }
         }
         fit
@@ -123,6 +124,22 @@ impl<'q> Definition<'q> {
         let message = format!("return type mismatch in function declared to return {}", self.signature.result());
         Error::new(Code::new(b"42P13"), message)
     }
+}
+
+fn malformed() -> Error {
+    Error::new(Code::SYNTAX, "this is no function's definition")
+}
+
+/// Removes the first carrier if it has this name, and gives its arguments.
+fn take_numbers(carriers: &mut Vec<&ast::Function>, name: &str) -> Result<Vec<usize>> {
+    if carriers.first().is_none_or(|first| Name::of_relation(&first.name).text != name) {
+        return Ok(vec![]);
+    }
+    let number = |argument: &ast::Expr| match argument {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => digits.parse().ok(),
+        _ => None,
+    };
+    plain_arguments(name, carriers.remove(0))?.into_iter().map(|it| number(it).ok_or_else(malformed)).collect()
 }
 
 /// The error that a [withheld](Signature::withheld) definition has after its heading.
@@ -233,10 +250,14 @@ impl Binder<'_> {
 
     /// The definition that fits the other arguments best, and the values of its parameters.
     fn best_definition<'q>(&mut self, arguments: &'q [FunctionArg]) -> Result<(Definition<'q>, Vec<Expr>)> {
-        let definitions: Vec<_> = arguments.iter().map_while(definition_in).map(Definition::of).try_collect()?;
-        let (name, mut given) = (definitions[0].name.clone(), Vec::<(Option<&str>, Operand)>::new());
-        let mut are_varchar = vec![];
-        for argument in &arguments[definitions.len()..] {
+        let mut carriers = Vec::from_iter(arguments.iter().map_while(definition_in));
+        let arguments = &arguments[carriers.len()..];
+        let (first_number, ranks) = (take_numbers(&mut carriers, TRIAL)?, take_numbers(&mut carriers, RANKS)?);
+        let definitions: Vec<_> = carriers.into_iter().map(Definition::of).try_collect()?;
+        let name = definitions.first().ok_or_else(malformed)?.name.clone();
+        let mut given = Vec::<(Option<&str>, Operand)>::new();
+        let mut types = vec![];
+        for argument in arguments {
             let (name, value) = match argument {
                 FunctionArg::Unnamed(_) if given.iter().any(|(name, _)| name.is_some()) => {
                     return Err(Error::new(Code::SYNTAX, "positional argument cannot follow named argument"));
@@ -249,16 +270,33 @@ impl Binder<'_> {
                 _ => return Err(Error::unsupported(format_args!("this way of calling {name}"))),
             };
             let operand = self.operand(value)?;
-            are_varchar.push(self.is_varchar_argument(&operand, value));
+            let is_varchar = self.is_varchar_argument(&operand, value);
+            types.push(operand.ty().map(|ty| Spelled { ty: ty.undeclared(), is_varchar }));
             given.push((name, operand));
         }
-        let fitting = definitions.into_iter().filter_map(|it| Some((it.places(&given)?, it)));
-        let mut best = fitting.max_set_by_key(|(places, definition)| definition.fit(&given, &are_varchar, places));
+        let fitting = definitions.into_iter().enumerate().filter_map(|(number, definition)| {
+            let places = definition.places(&given)?;
+            let spelled = |&FunctionParameter { ty, is_varchar, .. }: &FunctionParameter| Spelled { ty, is_varchar };
+            let types = places.iter().map(|place| spelled(&definition.signature.parameters[*place])).collect();
+            Some(Candidate {
+                rank: ranks.get(number).copied().unwrap_or(0),
+                types,
+                function: (number, places, definition),
+            })
+        });
+        let mut best = match ranks.is_empty() {
+            true => fitting.max_set_by_key(|Candidate { function: (_, places, it), .. }| it.fit(&given, places)),
+            false => overloads::best(fitting.collect(), &types),
+        };
         let types = || given.iter().map(|(_, operand)| operand.ty().map_or("unknown", Type::name)).join(", ");
-        let (places, definition) = best.pop().ok_or_else(|| no_such_function(&name, &types()))?;
+        let (number, places, definition) =
+            best.pop().map(|it| it.function).ok_or_else(|| no_such_function(&name, &types()))?;
         if !best.is_empty() {
             let error = Error::new(Code::new(b"42725"), format!("function {name}({}) is not unique", types()));
             return Err(error.with_hint("Cast its arguments."));
+        }
+        if let (Some(choices), [first]) = (self.choices, &first_number[..]) {
+            choices.note(first.saturating_add(number));
         }
         definition.body()?;
         let mut values = vec![];

@@ -43,6 +43,7 @@ mod nested;
 mod order;
 mod over_groups;
 mod overlaps;
+pub(crate) mod overloads;
 mod parameters;
 pub(crate) mod peers;
 mod planned;
@@ -195,6 +196,7 @@ pub struct Binder<'a> {
     relaxes_all: bool,
     lost: shown::Lost,
     volatility: inline::Volatility,
+    choices: Option<&'a overloads::Choices>,
     reporter: report::Reporter,
 }
 
@@ -233,6 +235,7 @@ impl<'a> Binder<'a> {
             is_rehearsal: false,
             relaxes_all: false,
             volatility: inline::Volatility::default(),
+            choices: None,
             lost: shown::Lost::default(),
             reporter: report::Reporter::default(),
         }

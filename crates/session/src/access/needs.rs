@@ -114,9 +114,13 @@ impl Check<'_> {
             Command::CreateScenario(create) if create.or_replace => self.own(&create.name.text).await,
             Command::CreateCapture(create) if create.or_replace && !create.explain => self.own(&create.name.text).await,
             Command::Drop(drop) => {
-                for Name { text, position } in &drop.names {
-                    let name = if drop.kind == Kind::Schema { &schema_entry(text) } else { text };
-                    self.own(name).await.map_err(|error| error.at(*position))?;
+                for name in &drop.names {
+                    let key = match drop.kind {
+                        Kind::Schema => schema_entry(&name.text),
+                        Kind::Function => self.call.transaction.function_meant(name).await?,
+                        _ => name.text.clone(),
+                    };
+                    self.own(&key).await.map_err(|error| error.at(name.position))?;
                 }
                 Ok(())
             }

@@ -6,23 +6,20 @@ use exact::{Code, Error, Result};
 use language::{FunctionCall, Mention, Signature, quote_with_schema, with_literals_as_stored};
 
 use super::{MAX_DEPTH, Writer};
+use crate::callees::Candidates;
 use crate::entry::{Body, Entry, Found};
 
 impl Writer<'_> {
-    /// Those that a call could mean.
-    pub(super) async fn definitions_for(&self, call: &FunctionCall, holder: Option<&Entry>) -> Result<Vec<String>> {
-        let functions = match holder {
-            Some(holder) => self.transaction.functions_as_stored(call, holder).await?,
-            None => self.transaction.functions_for(call).await?,
-        };
-        let (mut definitions, is_overloaded) = (vec![], functions.len() > 1);
+    /// What a call is to be given.
+    pub(super) async fn definitions_for(&self, call: &FunctionCall, candidates: Candidates) -> Result<Vec<String>> {
+        let (mut definitions, is_overloaded) = (Vec::from_iter(candidates.ranks()), candidates.functions.len() > 1);
         let candidate = Writer {
             mentions: vec![],
             is_asked: self.is_asked_at(&call.name),
             is_in_overload: self.is_in_overload || is_overloaded,
             ..*self
         };
-        for function in functions {
+        for function in candidates.functions {
             let first = self.notes.lock().uses.len();
             definitions.push(match candidate.definition_of(&function).await {
                 // Only the binder can tell which one is called, and the others must not make the call fail.
@@ -47,11 +44,10 @@ impl Writer<'_> {
         }
         self.transaction.note_read(&function.table.name);
         let within = Some(self.note(function, self.is_asked).await?);
-        // PostgreSQL reads a string's literals at each call.
-        let text = match signature.is_quoted {
-            true => stored.query.clone(),
-            false => with_literals_as_stored(&stored.query, stored.dates, self.reader.dates)?,
-        };
+        // PostgreSQL reads the literals of a body in a string at each call, and those of its defaults once.
+        let (late, stored_part) =
+            if signature.is_quoted { language::split_at_defaults(&stored.query)? } else { ("", &*stored.query) };
+        let text = [late, &with_literals_as_stored(stored_part, stored.dates, self.reader.dates)?].concat();
         let functions = &[self.functions, &[function.id]].concat();
         let inner = Writer { mentions: Mention::all_within(&text)?, depth: self.depth + 1, functions, within, ..*self };
         Ok(inner.write(&text, Some(function)).await?.text.split_off("SELECT ".len()))

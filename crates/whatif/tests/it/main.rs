@@ -52,6 +52,7 @@ mod migration_from_0_6;
 mod nested;
 mod notices;
 mod operations;
+mod overloads;
 mod panics;
 mod parameters;
 mod passwords;

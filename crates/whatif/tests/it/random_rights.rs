@@ -97,7 +97,7 @@ impl Schema {
     }
 }
 
-fn seeds(default: Range<u64>) -> Range<u64> {
+pub fn seeds(default: Range<u64>) -> Range<u64> {
     let Ok(range) = std::env::var("RIGHTS_SEEDS") else { return default };
     let (from, to) = range.split_once("..").unwrap();
     from.parse().unwrap()..to.parse().unwrap()
