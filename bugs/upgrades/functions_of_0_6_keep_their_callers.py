@@ -2,7 +2,9 @@
 
 0.6 recorded neither which overload a call means, nor whether a parameter is a varchar.
 """
-import os, signal, sys
+import os
+import signal
+import sys
 import lab
 
 EARLIER = os.environ.get("EARLIER") or sys.exit("not run: EARLIER must name the program of version 0.6")

@@ -1,58 +1,138 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1201 are mended, and 53 are open. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1334 are mended, 133 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
+| [A typed scenario's whole row still has a column's former name, if that word is an alias or another relation's column](alias_gives_a_typed_whole_row_a_columns_former_name.md) | wrong |
+| [A capture that reads a `timestamptz` out of JSON does not notice new rules for the zone that the JSON names](capture_of_json_to_record_misses_new_time_zone_rules.md) | wrong |
+| [In a session with a time zone, as JDBC's always has, a capture that was just made is nine hours old, or lies in the future](captured_at_is_hours_off_in_a_time_zone.md) | wrong |
+| [In a session that is not in UTC, a capture or a backup of a moment ago is hours old, or in the future](captured_at_is_off_by_the_sessions_time_zone.md) | wrong |
+| [After a catalog's table is set back to earlier metadata and altered anew, a node answers by the columns of the commit that was given up](iceberg_answers_by_metadata_that_was_given_up.md) | wrong |
+| [A member of a varchar[] is taken for a text beside a char(n), so its trailing spaces count and rows are lost without a word](member_of_a_varchar_array_counts_its_spaces.md) | wrong |
+| [After the upgrade from 0.5, a capture answers a scenario on which its own rerun, a new capture and PostgreSQL fail](older_capture_answers_where_its_rerun_fails.md) | wrong |
+| [A prepared statement's timestamptz literal moves with each SET TIME ZONE](prepared_statement_reads_its_literals_again_in_another_zone.md) | wrong |
+| [PURGE succeeds, and turns a capture's 5.00 into 0.05: it applies a function's former definition to a column that has been converted since](purge_applies_an_old_function_to_a_converted_column.md) | wrong |
+| [A WHERE on a recursion's key hides the errors of all other keys, also under MATERIALIZED](recursion_skips_the_errors_of_other_keys.md) | wrong |
+| [A recursion whose seed has no row gives none, though its step has a branch that needs no earlier row](recursion_with_an_empty_seed_skips_its_step.md) | wrong |
+| [WHY NOT explains a row of a recursion under a LIMIT or row_number(), and relaxed_sql does not give that row on PostgreSQL](relaxed_sql_cannot_break_a_recursions_ties.md) | wrong |
+| [relaxed_sql does not give its row on PostgreSQL if the query has ARRAY(SELECT …): the members come in another order](relaxed_sql_leaves_an_arrays_order_open.md) | wrong |
+| [relaxed_sql lacks the row on PostgreSQL, if the capture reads a view from another time zone that has an array literal of instants](relaxed_sql_moves_a_views_array_of_instants.md) | wrong |
+| [relaxed_sql is a syntax error on PostgreSQL if the query takes a member of a parameter, as in $rates[tier]](relaxed_sql_with_an_array_parameter_does_not_run.md) | wrong |
+| [A slow CREATE OR REPLACE CAPTURE undoes an acknowledged REFRESH, for a table that the capture pins for a foreign key](replacement_takes_a_linked_table_back_past_a_refresh.md) | wrong |
+| [A retyped `CHECK` still loses two kinds of cast](retyped_check_still_loses_some_casts.md) | wrong |
+| [A capture with REFRESH EVERY stays stale for good after a write to a table that it pins for a foreign key, and judges scenarios by that table's old rows](schedule_ignores_a_table_that_a_foreign_key_joins.md) | wrong |
+| [`SERIALIZABLE` forgets the check of a write that a later write undid](serializable_forgets_the_check_of_a_write_that_another_undid.md) | wrong |
+| [After set_config('TimeZone', …), as Django sends it, a driver goes on showing instants in the former zone, and so on another day](set_config_does_not_tell_the_driver_its_zone.md) | wrong |
+| [A division by zero in the 70th materialised WITH query is not raised, though that of the 10th is](side_checks_after_the_64th_are_dropped.md) | wrong |
+| [An `ORDER BY` sorts the members of a set in its own select list by value](sort_shuffles_the_members_of_a_select_lists_set.md) | wrong |
+| [Another session retypes a column under a temporary view, whose `a / b` then gives 0.5 for 0](temporary_view_changes_under_another_sessions_ddl.md) | wrong |
+| [A scenario that changes nothing gives another median than the capture itself: 3.00 for 3](tie_of_equal_values_changes_with_the_way_it_is_answered.md) | wrong |
+| [jsonb_to_record gives rows though a field is bad: under a LIMIT, on the right of a left join, and in a recursion's step](to_record_is_unchecked_under_a_limit_or_in_a_step.md) | wrong |
+| [After the upgrade from 0.5, a capture over nanoseconds in a lake's folder names keeps January's last instant in February](upgrade_trusts_a_capture_of_a_folders_nanoseconds.md) | wrong |
+| [A view that makes JSON of a table's whole row keeps the columns and names of the day when it was made](view_of_a_whole_row_keeps_its_former_keys.md) | wrong |
+| [A view's to_jsonb(p) lacks a column that is added later, and has a renamed one under its old key](views_whole_row_keeps_its_old_columns.md) | wrong |
+| [A view of `to_jsonb(t)` lacks a column that is added to t, and keeps a renamed column's old key](views_whole_row_misses_later_columns.md) | wrong |
+| [An analyst's UPDATE of a column that no constraint has gets no reply, for as long as others insert rows into another table that refers to hers](analysts_update_of_a_parent_never_ends_beside_inserts_into_its_child.md) | crash |
+| [An Iceberg table whose metadata keeps many old schemas takes a node far past --memory-mib](iceberg_metadata_with_many_schemas_passes_the_memory_limit.md) | crash |
+| [`jsonb ?\|` keeps a core busy for minutes after its statement has timed out](jsonb_key_test_cannot_be_cancelled.md) | crash |
+| [jsonb_array_elements(doc -> 'lines') of one document of 200 kB runs a node of 1 GiB out of memory](list_in_a_document_is_copied_for_each_member.md) | crash |
+| [An ordinary user's load into a table with a primary key never commits, while single rows are inserted through other nodes](load_under_a_primary_key_never_commits_beside_inserts.md) | crash |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
+| [`#>>` into a `json` that is within both limits (8 MB, 999 levels) keeps its core long after its timeout](path_into_deep_json_cannot_be_stopped.md) | crash |
+| [Eight refreshes of one capture, which takes about three seconds, go over a minute without a reply on an idle node](refreshes_of_one_capture_restart_each_other_for_a_minute.md) | crash |
+| [An ordinary user's UPDATE of a column that is in no key never ends, while another table that refers to this one gets inserts](update_of_a_parent_never_commits_while_its_child_is_fed.md) | crash |
+| [Asked why no line spends over 1,000, WHY NOT gives no reply for over a minute](why_not_about_a_sum_goes_minutes_without_a_reply.md) | crash |
+| [An analyst's capture still decides what an administrator's scenario gives, unless the absent name was that of a table when it was stored](analysts_capture_stands_in_for_a_scenarios_view.md) | security |
+| [While an administrator's scenario is absent, any analyst's scenario of that name decides what the administrator's function, view and scenario give](analysts_scenario_stands_in_under_a_function.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
+| [Over TLS, every cancel by libpq 17 or later ends in an error for the client, though the statement is stopped](cancel_over_tls_is_reported_as_failed.md) | faults |
+| [On 26 nodes, a large query that is stopped just as it is sent out keeps holders busy for twelve more seconds](cancelled_query_runs_on_for_twelve_seconds_behind_relays.md) | faults |
+| [`whatif cluster down --data COPY` stops the cluster that runs in the folder from which the copy was taken](cluster_down_on_a_copy_stops_the_original.md) | faults |
 | [Under overload a query can go for many minutes without a reply](crowded_query_goes_a_minute_without_a_reply.md) | faults |
 | [Every write waits for four or more nodes behind one firewall](every_write_waits_for_four_nodes_behind_one_firewall.md) | faults |
-| [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
+| [After one analyst's long scenario has ended, the idle cluster refuses nearly all of another user's dashboard: "would wait 0.0 s for others"](finished_long_scenario_has_an_idle_cluster_refuse.md) | faults |
 | [If all nodes get other addresses at once, their folders can neither start nor be recovered](folders_do_not_start_at_new_addresses.md) | faults |
+| [A proxy that gives 502 for half a minute, while the store restarts, fails a BACKUP within seconds](half_a_minute_of_502_fails_a_backup.md) | faults |
 | [After a `cluster up` that was cut short in its recovery, no later one starts the cluster](interrupted_cluster_up_never_comes_up_again.md) | faults |
-| [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
 | [On starved cores, writes can wait 30 s for a lossy zone to step aside](lossy_zone_steps_aside_late.md) | faults |
-| [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
+| [After the recovery that a small cluster needs, its node without a vote refuses clients for 30 s, and then warns falsely that "its voter is not back"](node_without_a_vote_serves_half_a_minute_after_a_recovery.md) | faults |
+| [While one analyst's long scenario runs, all of another user's scenarios of a millisecond are refused as "overloaded", for as long as it runs](one_long_scenario_has_cheap_ones_refused.md) | faults |
+| [S3's own passing errors, 400 RequestTimeout and 409 OperationAborted, end an export or a backup at the first or second try](passing_errors_of_s3_are_not_tried_again.md) | faults |
 | [After several failed attempts, or among over 48 nodes, a shuffle can take ten seconds to notice a fault](patient_shuffle_takes_ten_seconds_to_notice_a_fault.md) | faults |
-| [After a power cut that one voter does not survive, the cluster waits for an operator](power_cut_without_one_voter_takes_an_operator.md) | faults |
+| [On an idle cluster, a query of 5 ms waits for all its `queue_timeout` while one long statement with the same words runs](quick_statement_waits_for_a_long_one_of_its_shape.md) | faults |
 | [At four times the capacity of 26 nodes, some quotes get no reply within a minute](quotes_go_unanswered_in_the_overloaded_hour.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [On crowded cores, a refresh can go a minute without a reply while zones are lost](refreshes_go_a_minute_without_a_reply_while_zones_are_lost.md) | faults |
+| [A node that was retired while it was dead boots with the others after a power cut](retired_node_is_made_a_voter_at_a_cold_start.md) | faults |
 | [After two losses under load, some scans are refused or wait over ten seconds](scans_back_up_during_repair.md) | faults |
-| [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
+| [A scenario of a second waits out its whole queue_timeout, here 20 s, because another user runs a long one that differs only in a number](scenario_waits_for_a_long_one_of_its_shape.md) | faults |
+| [A declared scenario that a CHECK or a key has to judge waits 4.5 s for one silent node, and 9 s for two](scenario_with_a_constraint_waits_for_a_silent_node.md) | faults |
+| [A capture with REFRESH EVERY '1 second' stays stale for good once a table that a foreign key joins to its own is written](schedule_ignores_a_table_that_a_foreign_key_pins.md) | faults |
+| [Three clients that each send one short plain query after another keep a capture of a few seconds from ever ending](short_queries_starve_a_capture_for_ever.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
+| [While one program floods a node with a join that takes 60 ms to plan, another user's everyday scenario waits 10 s and more, the administrator cannot sign in, and the program's own statement_timeout fires many seconds late](statements_that_are_dear_to_plan_keep_everyone_out.md) | faults |
+| [With one of five nodes down, a sweep that takes under a second goes over a minute without a reply](sweep_goes_point_by_point_after_a_nodes_loss.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
 | [People and programs wait too long when holders turn slow or a rack is lost](waits_pass_their_bounds_when_holders_turn_slow.md) | faults |
 | [Writes are slow beside a node that loses only a few packets, or has a slow link](writes_crawl_beside_a_mild_loss.md) | faults |
 | [Writes once took 42 s to resume after a zone's loss](writes_resume_late_after_a_zones_loss.md) | faults |
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
+| [ADBC, and so polars' write_database, cannot create a table from a frame that has a list: 42601](adbc_cannot_write_a_frame_with_a_list.md) | refused |
+| [`jsonb_array_elements(invoice -> 'lines')` over one invoice of 385 kB gets 53200 on a node of 1 GiB](argument_of_unnest_is_computed_for_each_element.md) | refused |
+| [`LEFT JOIN LATERAL unnest(tags) ON true` over one array of 12,000 integers gets 53200 on a node of 1 GiB, and so does `ARRAY(SELECT … FROM unnest(tags))` over two of 20,000](each_element_carries_its_whole_array.md) | refused |
 | [A folder's column is refused once its widest file has gone](expired_file_changes_a_folder_columns_type.md) | refused |
+| [One day's file in which every list is empty makes a whole external table unreadable, and its capture cannot be refreshed](file_of_empty_lists_stops_a_folder.md) | refused |
+| [A Parquet folder's column of bytes is not left out, but taken for text](folders_column_of_bytes_is_taken_for_text.md) | refused |
+| [A function that reads a capture gets `42883: function as stored does not exist`, once the capture is replaced by one without a column that it never read](function_over_a_capture_fails_once_an_unused_column_is_gone.md) | refused |
+| [Under overload the gate refuses a quote for one customer, which reads 23 terms in a millisecond](gate_refuses_a_quote_for_one_customer.md) | refused |
 | [A grantee is refused a declared statement on a table that the query does not read](grantee_is_refused_a_declared_statement_on_an_unread_table.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
+| [After an Iceberg table is moved to another folder, a node that has read it goes on reading the old files, and fails for good once they are deleted](iceberg_table_that_was_moved_is_read_at_its_old_paths.md) | refused |
+| [An Iceberg table of format 3 cannot be read while it keeps any snapshot from its days in format 1: 22P04, as if its metadata were damaged](iceberg_upgraded_from_format_1_to_3_is_unreadable.md) | refused |
+| [An idle cluster refuses most of a dashboard's 30 quick queries with 53000, "retry after 40000 ms", long after one slow query with the same words has ended](idle_cluster_refuses_quick_statements_after_a_long_one_of_their_shape.md) | refused |
 | [`INFER` refuses `22:00-05:00` for a `timestamptz`](infer_refuses_a_time_that_may_be_a_slot.md) | refused |
+| [A lone `COPY … FROM 'file'` that comes by the extended protocol, as JDBC sends everything, is not tried again after a conflict](lone_copy_by_the_extended_protocol_is_not_retried.md) | refused |
+| [Fifteen calls of a STRICT function `x + 1` inside one another get 54001, as do eight of a CASE that reads its parameter five times](nested_calls_multiply_their_arguments.md) | refused |
+| [The primary key that Django, Rails or SQLAlchemy declares is called a syntax error, or a type that does not exist](orm_keys_are_called_mistakes.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
+| [A scenario that halves the price of calls during a promotion is refused if it has five million calls, and its dates come from a table of one row](promotion_from_a_table_of_one_row_is_refused.md) | refused |
+| [PURGE fails with 53400, however often it is sent, once deleted rows lie in over 4,000 partitions of a shard](purge_fails_for_a_customer_in_over_4000_partitions.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
+| [A transaction cannot commit after a `REVOKE` on a table to which it writes nothing any more](revocation_fails_a_commit_for_a_write_that_was_rolled_back.md) | refused |
+| [While another user floods three nodes, a third of the scenarios about four listed customers get 53000](scenario_about_four_customers_is_shed.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
+| [On twelve nodes, `ORDER BY note LIMIT 50000`, an answer of 1.6 MB, gets 53200 while nothing else runs](sort_under_a_limit_fails_on_a_dozen_nodes.md) | refused |
 | [A statement that only a later subquery's capture needs fails on today's rows](statement_for_a_subquerys_capture_fails_on_todays_rows.md) | refused |
 | [A statement's question does not know a column by its captured name](statements_question_does_not_know_a_columns_former_name.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
 | [A sweep is refused though its input moves an attribution two questions down](sweep_over_a_nested_attribution_is_taken_for_unused.md) | refused |
 | [`INFER` takes two long names for one](two_long_names_are_taken_for_one.md) | refused |
+| [Of two overlapping `PURGE`s of different tables that one capture reads, one gets `WI004`, on a healthy node](two_purges_of_one_captures_tables_fail_each_other.md) | refused |
+| [A function of 0.6 with `FROM customer WHERE id = customer` fails after the upgrade](upgrade_breaks_a_function_whose_parameter_has_its_tables_name.md) | refused |
 | [The upgrade from 0.4 refuses some sound views over `what_if()`](upgrade_refuses_a_call_whose_statements_keep_their_meaning.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
+| [WHY NOT gets 0A000 for any capture that has a json column and a LIMIT or DISTINCT ON, such as the top ten with json_agg of their lines](why_not_refuses_a_json_column_under_a_limit.md) | refused |
+| [WHY NOT gets 53400 about any missing row of a tree whose root is its own parent, also where one plain filter is to blame](why_not_runs_a_recursion_without_its_end.md) | refused |
+| [A capture of a price waterfall, in which each step looks its rule up by the amount so far, takes about 3.5 times as long with each step](capture_of_chained_lookups_takes_exponential_time.md) | slow |
+| [A target list with a dozen filters costs over ten times its query to capture with WHY NOT and one price](capture_with_why_not_costs_many_queries.md) | slow |
 | [A circuit is ten times slower than a scan when most of an outer join's partners go](circuit_is_slower_than_a_scan_when_most_partners_go.md) | slow |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [A join on a unique key and a sum takes four to ten times as long as it did](join_on_a_unique_key_and_a_sum_is_five_times_slower.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
 | [The migration binds each view with a question twice for every schema](migration_binds_every_view_twice_for_each_schema.md) | slow |
+| [Calls are rated by their longest prefix](repricing_one_prefix_costs_more_than_the_rerun.md) | slow |
+| [If a capture of invoices has their lines as JSON, the sum of its totals under a price cut takes 14 to 20 times its rerun](scenario_builds_json_that_nobody_reads.md) | slow |
+| [A declared scenario that changes 300 of 500 rates, a statement each, takes 10 ms](scenario_of_many_statements_crawls_under_a_check.md) | slow |
+| [A declared scenario of 10% more traffic takes seconds: over ten times as long as really inserting the rows and running the query](scenario_that_adds_many_rows_is_slower_than_doing_it.md) | slow |
 | [A scenario that names one key asks every shard](scenario_that_names_a_key_asks_every_shard.md) | slow |
 | [`trace()` of a chain of joins takes exponential time](trace_of_a_chain_of_joins_takes_exponential_time.md) | slow |
+| [`unnest` of one array of 1.2 million members takes over five times as long as that of 120 with 10,000 each](unnest_takes_quadratic_time.md) | slow |
 | [A join whose result comes in waves pays for its copied side in each](waves_repeat_a_joins_copied_side.md) | slow |
 | [On twelve nodes, Larkspur's scenarios are slower than in 0.2.3, above all just after capturing](working_day_is_slower_after_a_capture.md) | slow |
 | [Writes wait a second or two when a voter limps](writes_wait_for_a_limping_voter.md) | slow |
@@ -60,6 +140,20 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [The promise check can miss a lease that counts from a delegate's answer](check_misses_a_planted_lease.md) | checks |
 | [A test of a power cut once waited in vain for the cluster to ask for a recovery](test_of_a_power_cut_once_waited_in_vain.md) | checks |
 | [The fuzzer's seed 16 has timed out three times under load, and a test of the migration once](tests_have_timed_out_under_load.md) | checks |
+
+## Inherent
+
+| Bug | Class |
+|---|---|
+| [Three old images among five voters can start an old catalog](three_old_images_among_five_voters.md) | lost |
+| [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | wrong |
+| [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | wrong |
+| [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | wrong |
+| [Five nodes with two down refuse writes](five_nodes_with_two_down_refuse_writes.md) | faults |
+| [A scenario that takes seconds waits more than 2 s longer when nodes are lost](long_scenario_redoes_a_lost_nodes_share.md) | faults |
+| [After a power cut that two of five machines do not survive, a name that was being committed cannot be read](name_unreadable_after_power_cut.md) | faults |
+| [After a power cut that one voter does not survive, the cluster waits for an operator](power_cut_without_one_voter_takes_an_operator.md) | faults |
+| [A scenario on a capture that is being changed waits over 2 s if the catalog needs two elections](scenario_waits_out_the_catalogs_elections.md) | faults |
 
 ## Mended: lost data
 
@@ -73,6 +167,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A capture was committed though the table files that it needs had only two copies](capture_committed_on_two_copies.md) | Every commit asks twice for all the files that its new manifests list. After the loss of a node, a write to a table waits until that table has its three copies again, and one to a table with a file that is lost for good is refused. |
 | [A capture was acknowledged with two good copies of a file that it pins](capture_counts_an_unread_copy.md) |  |
 | [`DROP COLUMN … CASCADE` drops a view whose question only has the column's word](cascade_drops_a_view_whose_question_only_has_the_columns_word.md) | A view whose question has the column's word gets `42703` until it is made again. |
+| [DROP FUNCTION dbl(text) CASCADE drops a view that calls only dbl(integer)](cascade_drops_what_calls_another_overload.md) | A view with a sweep whose question calls one of several overloads has to be dropped by name, or with them all. |
+| [`whatif cluster up --nodes 1` on its old folder founds a second, empty cluster if its node's disk was emptied, though its roll names the cluster's other nodes](cluster_up_founds_a_second_cluster_on_an_emptied_node.md) | To begin anew with one or two nodes, remove the whole folder or send `init`. |
 | [A small compressed file was skipped as a header](compressed_file_is_taken_for_a_header.md) |  |
 | [Backups that are started with the original's seeds join it, and its rows go when they are thrown away](copies_with_the_originals_seeds_take_its_rows.md) | A move takes a flag, and a lease's wait. |
 | [`COPY` of a folder left out data files without a word](copy_skips_files_in_silence.md) | A folder with such files gets a notice. |
@@ -88,6 +184,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A transaction that rebuilds a table throws away writes that were acknowledged meanwhile](drop_table_loses_concurrent_writes.md) | A block that drops or renames a table cannot commit while others keep writing to it. |
 | [In the editor, `BEGIN`, `DELETE` and `ROLLBACK` all succeeded, and the rows were gone](editor_forgets_its_session_between_runs.md) | In the editor, `SET` has to be `SET LOCAL`, and a run has to drop its temporary tables. |
 | [Nodes that found their keys missing from etcd deleted every file](etcd_without_our_keys_deletes_every_file.md) | A new key, `clusters/<id>`. One more condition and read in each transaction, and two more transactions at a node's start. |
+| [COPY … TO says `COPY 400000`, though S3 has answered that it could not put the file together](export_is_acknowledged_though_s3_has_refused_it.md) |  |
 | [A `BACKUP` or `RESTORE` that fails has committed the earlier statements of its message](failed_backup_or_restore_commits_the_rest_of_its_message.md) | A message that writes and then backs up needs a `COMMIT` between the two. |
 | [The copies on a failed or full disk were never made again while its node ran](failed_disk_is_never_repaired.md) | One small synced write every 2 s on each node of a cluster. The map and heartbeats have new optional fields. |
 | [A `COPY … TO` of over 10 MiB fails with 58000, and has replaced its file](failed_export_in_parts_has_replaced_its_file.md) | It goes by the words of `object_store`'s message, which that test holds. |
@@ -96,6 +193,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [One flipped bit in a lone node's catalog made it forget a table and delete its files](flipped_bit_in_lone_catalog_deletes_table.md) | A start reads the whole file. |
 | [One node on another cluster's folder keeps the others from ever starting their catalog](foreign_folder_stops_the_catalog_for_good.md) | Memberships have new fields, which 0.2 ignores. |
 | [After the catalog had forgotten, a node with an older view deleted the files of new writes](forgotten_view_collects_new_writes.md) | A node that has not reached the catalog for 19 s collects nothing until it does. |
+| [A cluster that has shrunk to four nodes starts unaided from old images of its disks](four_nodes_left_of_five_start_an_old_catalog.md) | Four voters take `whatif cluster recover` after a cold start, or after two of them have restarted together. |
 | [An analyst could fill etcd's quota, and the cluster never answered again](full_etcd_quota_kills_cluster.md) | One more entry a second in the voters' log. |
 | [`recover --give-up` loses a table from before the split, if the side that is given up had truncated it](give_up_loses_a_table_that_the_other_side_reloaded.md) | After a recovery, dropping older data makes no room until the lost nodes are back or retired. |
 | [Giving a side up can leave unreadable what that side has freed, to erase rows or to make room](given_up_side_frees_files_to_erase_or_make_room.md) | Beside a dead voter, an operator must retire it before a purge succeeds, or a drop of older data makes room. |
@@ -103,6 +201,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [With three catalogs, `--give-up` gave up both others](giving_one_side_up_voids_a_third.md) |  |
 | [After a cluster grows past 24 nodes, files that no name lists are never repaired, and an open transaction loses them](growth_past_a_group_strands_unnamed_files.md) | A file that is in use and truly lost is searched for in each pass of repair. Searches share their sweeps. |
 | [Two losses while a voter retires or restarts destroy the catalog](healthy_voter_removed_before_its_successor_votes.md) | For a moment there are six voters. We now write three records of etcd's log format, which we only read before. A restart no longer gives a voter a fresh database. |
+| [If the first `cluster up --nodes 1` is interrupted just after its `init`, the node serves on, and a later `up` on its emptied disk founds a second cluster](interrupted_first_up_founds_a_second_cluster_later.md) | A first `up` of one or two nodes that is stopped before its `init` needs that command by hand. |
 | [What a silent voter's log names is deleted, if that log lagged behind its node](lagging_voters_log_names_deleted_files.md) | Each voter's node reads from its etcd once a heartbeat, and at most ten times a second. Beside a voter that lags, older data keeps its space, and `PURGE` gives `WI004` after 5 s. |
 | [A swap that outlived the failure of its write named files that had been collected](late_swap_names_collected_files.md) | While fewer than four voters are in touch, the files of dead nodes' writes and the versions that were replaced just before keep their room. Each pass of repair and each round of the controller that would free them then takes a second longer. |
 | [Files that were lost for good stopped the repair of every later file in their shard](lost_files_stop_their_shards_repair.md) |  |
@@ -119,6 +218,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [The only seed, emptied while all other nodes are off, answers from an empty cluster and acknowledges writes that are then gone](only_seed_founds_anew_while_all_are_off.md) | One command, once, for a cluster of one or two founders. |
 | [A Parquet file whose total is 0 gave no rows](parquet_without_a_total_loads_no_rows.md) |  |
 | [One passing error of the disk while a lone node starts makes it replace its catalog with an empty one](passing_error_at_start_replaces_a_lone_nodes_catalog.md) | A start fails on such an error, and must be tried again. A node whose log stays unreadable must be stopped before a recovery. |
+| [A prepared `INSERT` that returned its parameter was committed, and got `0A000` at every run](prepared_insert_that_returns_its_parameter_is_committed_and_fails.md) |  |
 | [The present voters throw the true catalog away for one that three former voters have resumed](present_voters_yield_to_three_former_ones.md) | One write to etcd for each election. Up to two logs that were set aside stay in a node's folder. |
 | [After a `PURGE`, no files were kept for a silent voter](purge_before_a_cut_lets_the_other_sides_files_go.md) |  |
 | [Giving a side up left a table unreadable, if that side had purged another](purge_on_a_given_up_side_frees_other_tables_files.md) | Beside a dead voter, a purge no longer frees the space of other tables' older versions. |
@@ -167,6 +267,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [After a recovery that did not finish, the next went on from the same log, though a better one answered](unfinished_recovery_makes_its_log_look_best.md) | An optional field in `voter/memory`. |
 | [The steps of the upgrade to 0.5, taken as written, give clones the rows of today](upgrade_steps_in_their_order_destroy_clones.md) |  |
 | [A statement on users does not commit what came before it in its message](user_statement_loses_earlier_writes_of_its_message.md) |  |
+| [CREATE OR REPLACE FUNCTION f(varchar) replaces f(text), and DROP FUNCTION IF EXISTS f(varchar) drops it](varchar_overload_replaces_the_text_one.md) | With both overloads, an argument that is not known to be either gets `42725`: a column of an old table, or of arrays. A `text` function of 0.6 can still be replaced or dropped by a statement on `varchar`, until it is made again. |
 | [One flipped bit in one voter's database made a table vanish, and its files were deleted](voter_bit_flip_reaches_answers.md) | New keys, and 16 bytes after each record, which 0.2 ignores. A commit reads the whole state where it read the names, and each such read hashes all names. |
 | [A voter whose disk is full is struck from the catalog with no successor](voter_dropped_for_a_full_disk.md) | Reports have new fields, which 0.2 ignores. |
 | [What a silent voter's log names is deleted, if it was written after the voter's node fell silent](voter_outlives_its_hung_node_and_names_deleted_files.md) | One read a second for each silent voter that still has a seat. |
@@ -175,6 +276,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A seed that comes back with an empty disk founds a second cluster beside the living one](wiped_seed_founds_a_second_cluster.md) | A new cluster starts 6 s later, unless `whatif cluster up` has just made it. |
 | [A write was acknowledged with the copy of a node that had died during its commit](write_acknowledged_after_its_holder_died.md) | See `capture_committed_on_two_copies`. |
 | [A recovery overlooked a write that was acknowledged just after an election](write_after_an_election_has_no_mark.md) | A write just after an election waits for the leader's next round: 1.1 s in place of 0.2 s in that case. |
+| [A prepared write with RETURNING is committed, and then reported failed. asyncpg and JDBC send it again unasked, so it is applied twice](write_with_returning_is_committed_and_called_failed.md) | A lone write holds its rows both as values and as bytes while it commits. |
 
 ## Mended: wrong answers
 
@@ -191,9 +293,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [An accepted capture's scenario took rows of a capture that goes by the new rules](accepted_capture_takes_rows_of_a_rerun_capture.md) |  |
 | [A subquery's column that was added since the capture reads the outer table's](added_column_in_a_subquery_reads_the_outer_one.md) |  |
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
+| [array_agg over a sorted subquery takes the order of another aggregate in the same SELECT that has a DISTINCT or an ORDER BY](aggregate_takes_its_neighbours_order.md) | None. Each already had a window of its own. |
 | [The alias `"stored SQL"` escaped the check of day-first dates](alias_escapes_the_check_of_day_first_dates.md) |  |
 | [After `DROP COLUMN`, a join's list of aliases went by the captured places](aliases_of_a_join_have_the_captured_places.md) |  |
 | [`ALLOW (SCENARIO name)` froze a default of `now()`](allow_scenario_freezes_a_parameters_default.md) |  |
+| [With ov(date) and ov(float8), ov('20260101') is taken for a float](ambiguous_call_is_answered.md) | A typed call that 0.6 answered by a guess gets `42725`. What 0.6 stored keeps its choice, and a capture with such a call is `stale`. |
 | [An analyst's `SEEK` over a question went by whole numbers](analysts_seek_over_a_question_goes_by_whole_numbers.md) |  |
 | [An unrelated capture's version reached a statement's question](another_captures_version_reaches_a_question.md) |  |
 | [A link opens another capture if the tab had another user](answer_after_signing_out_costs_the_next_user_her_link.md) |  |
@@ -228,13 +332,17 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [An UPDATE or DELETE failed on a row of another table that none of its own rows asked for](change_fails_on_a_row_that_nothing_asks_for.md) | A change that truly fails in that way runs twice. One with `EXISTS` or `IN` may now succeed where PostgreSQL's plan, a semi join, meets the row that nothing asks for. |
 | [A real `UPDATE` or `DELETE` missed an error that PostgreSQL raises](change_skips_a_conjunct_that_fails.md) | Conjuncts that are dearer than one that can fail skip no files. |
 | [Trailing spaces counted when a `varchar` was compared with a `character`](character_compares_with_trailing_spaces.md) | Those refusals, also for an older `text` column, whose answer was right; `ALTER COLUMN … TYPE` records the type. A parameter of type `character[]` is refused. Such a comparison with a `varchar` skips no files. An older capture that has such a comparison is now bound to another plan, and so is rerun until it is refreshed. The format has a new optional field, `is_varchar`, and two new variants, `Function::Unpadded` and `Argument::Character`, which an older node refuses where they occur. |
+| [After ALTER TABLE, a CHECK admits rows that PostgreSQL's refuses: one of the whole row misses a new column, and a retyped one loses its casts](check_is_not_kept_as_postgresql_keeps_it.md) | The constraint is listed with those casts from then on. |
 | [A circuit misses rows of an `EXISTS` whose key is cast](circuit_misses_rows_of_an_existence_test.md) |  |
+| [A scenario that makes a join's condition divide by zero gets a figure from a circuit](circuit_misses_the_error_of_a_changed_rule.md) | One more pass over the rows that share keys with a changed partner, if a condition can fail. |
 | [A circuit repeats the pairs of a search](circuit_repeats_the_pairs_of_a_search.md) | Such a scenario stores its pairs once. |
 | [A class on a table that the query does not read froze that table](class_on_a_table_that_the_query_does_not_read_freezes_it.md) | A capture that already has such a line keeps it until `CREATE OR REPLACE CAPTURE`. |
 | [ORDER BY and LIMIT after a query in parentheses applied to its result](clauses_after_a_parenthesis.md) | A clause that comes twice is now `42601`, as in PostgreSQL. |
 | [A client that asks for a time zone when it connects gets the dates of UTC](clients_time_zone_is_dropped.md) | None in UTC. In another zone a conversion is computed a row at a time, and rules out no file. |
 | [`CREATE OR REPLACE CAPTURE c CLONE c` undoes an `ALTER … ALLOW` that overlaps it](clone_of_itself_undoes_an_allow.md) |  |
 | [A named scenario gave the baseline after a swap of columns in a reloaded table](column_swap_after_a_reload_gives_the_baseline.md) | 16 bytes or so in a scenario's entry for each such table. [A view's own statements](views_question_misses_a_reload.md) have a check of their own. |
+| [A default that converts between dates and instants is computed once, in the zone of its maker](columns_default_converts_in_its_makers_zone.md) | Such a default is parsed once for each statement, and once for each row that says `DEFAULT` beside a subquery. |
+| [A timestamptz column with DEFAULT date '2026-02-01' stores the midnight of the table's maker, 11 hours from PostgreSQL's](columns_default_is_converted_in_its_makers_zone.md) | Such a default is parsed once for each statement, and once for each row that says `DEFAULT` beside a subquery. |
 | [`COMMIT AND CHAIN` is not understood](commit_and_chain_is_not_understood.md) |  |
 | [A capture that was acknowledged was also listed as interrupted](committed_capture_is_also_listed_as_interrupted.md) | After a slow beginning, one later write on each node takes one more transaction. |
 | [`COMPARE` of a `DISTINCT` said that every row vanished](compare_of_distinct_says_that_every_row_vanished.md) |  |
@@ -244,6 +352,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`CREATE TABLE AS` gave a plain `numeric` for a `CASE` whose condition is a constant](constant_case_loses_the_declared_scale.md) |  |
 | [Under ROLLUP, an expression over a key that is a constant date differed in the totals](constant_date_in_a_rollup.md) |  |
 | [A total showed NULL for a constant expression that contains a key](constant_key_of_a_rollup_hides_its_uses.md) |  |
+| [`CREATE TABLE AS` lost the limits of arrays](copied_table_loses_the_limits_of_its_arrays.md) |  |
 | [Deleted rows left a remainder in a corrected sum over two windows](correction_over_two_windows_leaves_a_remainder.md) | Further sort keys for each window after the first. |
 | [Some errors in rows that no answer needs still went unraised](correlated_materialized_query_skips_an_error.md) | A one-time test that can fail is computed twice. An older capture with a member that can fail in a list falls into doubt at the upgrade. |
 | [A correlated subquery failed on rows that match no outer row](correlated_subquery_fails_on_other_keys.md) | The second try reads the outer rows once more. An `EXISTS` may now answer where PostgreSQL's plan, a semi join, fails. |
@@ -268,6 +377,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [Two overlapping DDL statements leave a view that reads the wrong relation, or a table without a schema](ddl_races_break_dependencies.md) | One of the two gets `40001`, or is tried again if it stands alone. |
 | [A decimal comma passed for the delimiter, and floats had none](decimal_comma_is_misread.md) |  |
 | [A default keeps its old rounding after `ALTER … TYPE`](default_keeps_its_old_rounding.md) | An optional field in manifests. |
+| [The default of a function's parameter moves with its caller's time zone, if the function's body is a string](default_of_a_quoted_function_takes_its_callers_zone.md) | The functions that a default calls cannot be dropped without it. A capture that 0.6 made with a moved default is `stale`. |
+| [The default of a varchar[] column is listed as `'{}'::character varying`, so a tool that copies the table makes a statement that fails](default_of_a_varchar_array_is_listed_as_a_varchar.md) |  |
 | [A default that is a time lost its hours when the column's type changed](default_time_is_cast_twice.md) | A column has a new field, `uncast_default`, which is safe to lose. Defaults that are already stored lack it. |
 | [A new column of a Delta table shows the values of a dropped one whose name is alike](delta_column_takes_a_dropped_columns_values.md) |  |
 | [A Delta partition value with an exponent and too many places is rounded](delta_partition_with_an_exponent_is_rounded.md) |  |
@@ -275,6 +386,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [DuckDB read the key of a view of `COMPARE` as a float](duckdb_reads_a_compare_views_key_as_a_float.md) |  |
 | [After a capture's factor goes from 0.9 to 0.95, DuckDB reads a view of it ten times too large](duckdb_reads_a_view_ten_times_too_large.md) | A query on `pg_attribute` or `information_schema.columns` binds each such view that its user may see, and passes once over each capture's record. DuckDB reads a computed `numeric` as a `DOUBLE`, as it does from PostgreSQL, unless the query casts it. |
 | [DuckDB's `postgres_query` loses digits of a `numeric(p,s)` column](duckdb_reads_a_what_if_as_floats.md) |  |
+| [A Delta table whose log has an empty commit is read without that commit: its rows are missing, and the rows that it deleted are back](emptied_delta_commit_gives_fewer_rows.md) |  |
 | [An emptied `sales_2026_Q2` beside `sales_2026_Q1` gave fewer rows](emptied_file_with_a_capital_in_its_name_gives_fewer_rows.md) |  |
 | [An emptied Parquet file without an ending can pass for a marker](emptied_file_with_another_start_gives_fewer_rows.md) | A marker such as `READY` among Hive's files, which have no ending, stops the table until it is removed or a pattern leaves it out. |
 | [An emptied Parquet file gave fewer rows, unless its name ended in `.parquet`](emptied_parquet_file_of_another_name_gives_fewer_rows.md) |  |
@@ -286,11 +398,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`U&'\0000fence'` became NULL](escaped_nul_spells_a_fences_mark.md) | An older view or definition that has the escape now gets that error. |
 | [A restore that was tried out on an etcd of its own made the original answer with its rows](etcd_drill_answers_for_the_original.md) | One optional field in a notice. With `--etcd`, a write through a node that has only just joined can wait until the others' next heartbeat, 1.5 s in a small cluster. |
 | [A restore that is tried out at a dead node's address, on an etcd of its own, makes the original answer with its rows](etcd_drill_at_a_dead_nodes_address.md) | The first request from a process waits for one read of the catalog, and 200 ms at most. |
+| [One #DIV/0! among amounts makes them text under INFER, so 9.90 is the dearest fee](excels_div_0_still_makes_amounts_text.md) |  |
 | [An explanation did not hold in PostgreSQL where a window had ties, or string_agg no order](explanation_fails_on_rerun_with_tied_window.md) |  |
 | [An explanation did not hold in PostgreSQL where a window with PARTITION BY read a subquery sorted by a column that it does not give](explanation_fails_where_a_window_inherits_a_hidden_order.md) |  |
 | [On `pg_catalog`, an expression without an alias had another name than in PostgreSQL](expression_on_pg_catalog_has_another_name.md) | The query is parsed once more. |
 | [An upload with a bad value is said to be `committed_in_part`, though nothing was committed](failed_upload_says_committed_in_part.md) |  |
-| [A fault of memory can reach an answer](fault_of_memory_can_reach_an_answer.md) | Machines must have ECC memory. |
 | [A manifest that is put back after the upgrade from 0.2 swaps a capture's columns](file_put_back_after_a_migration_swaps_a_captures_columns.md) | A scenario that names a table whose manifest is missing during the upgrade needs `REFRESH SCENARIO`. |
 | [A filter above a window hides that window's error](filter_hides_a_windows_error.md) |  |
 | [A constant that fails in an aggregate's order raised no error under a filter that is never true](filter_hides_the_error_of_a_constant_order.md) | It [also failed](unneeded_aggregate_fails_on_a_constant.md) where nothing reads the aggregate, until that was mended. |
@@ -311,7 +423,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A scenario with a table's former name still gave the baseline after a drop, and in a subquery](former_name_is_lost_on_the_way.md) | An optional field in a capture's record. |
 | [Just after a voter was replaced, one old disk and two stopped voters let a node answer without an acknowledged write, for a few seconds](former_quorum_answers_the_old_way.md) | In that case the catalog waits for one more voter with a good log. A voter that has missed the replacement of two others learns anew. A log that last ran under an earlier version has no electorate, and is not held back. |
 | [A function cuts a `character` to one letter](function_cuts_a_character_to_one_letter.md) |  |
+| [In a transaction, a function in INSERT … VALUES does not see the rows that were just inserted](function_in_an_insert_misses_the_transactions_rows.md) | Such an `INSERT` is resolved twice. Duplicate keys that 0.6 has stored stay. |
 | [Under grouping sets, a function was taken for its namesake or its operator](function_is_taken_for_its_namesake_among_keys.md) | That refusal. `SELECT mod(k, 2) … GROUP BY ROLLUP (k % 2)` now gets `42803`, as in PostgreSQL. |
+| [jsonb_agg over a function that RETURNS TABLE with one column makes objects, where PostgreSQL makes plain values](function_of_one_column_is_taken_for_a_row.md) |  |
+| [Outside `public`, a function may take a built-in's name](function_with_a_built_ins_name_is_never_called.md) | This is a refusal where PostgreSQL answers. A function of such a name that 0.6 has stored can still be replaced, and called with its schema. |
 | [Some texts were read otherwise than in PostgreSQL, without an error](grammar_is_not_postgresqls.md) | What 0.2 stored with a text such as `10k` has to be respelled: see `stored_text_of_0_2_is_refused`. |
 | [Of equal values from a recursion, a group shows a later round's](group_over_a_recursion_shows_a_later_rounds_value.md) | A query that shows a recursion's rows without `ORDER BY` sorts them, so a cursor over one that never ends gets `53400`. |
 | [A row of totals kept a key's value where it should have had NULL](grouping_sets_keep_a_key_that_is_rolled_up.md) |  |
@@ -320,11 +435,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A float of 16 bits gained digits](half_float_gains_digits.md) |  |
 | [An `s3://` path with `#` or `?` loaded other objects than it named](hash_or_question_mark_loads_other_files.md) | `%20` in a path is no longer decoded: write the space. |
 | [A header in nearly the columns' words swapped them](header_in_other_words_swaps_columns.md) |  |
-| [`whatif.health` counts a rotten copy until something reads it](health_counts_a_rotten_copy.md) | A store of over 1.2 TB is scrubbed at more than 8 MB a second. Within the period, a rotten copy still counts. |
+| [In a file of one column that begins with a blank line, INFER names the column by the header, and then loads the header as a row too](header_of_one_column_below_a_blank_line_becomes_a_row.md) |  |
 | [`pg_table_is_visible` was true for a table that another hides](hidden_table_is_visible_in_pg_catalog.md) |  |
 | [A transactional Hive table that had only been inserted into gave each row twice](hive_table_of_deltas_is_loaded_twice.md) | Such a table is refused before any compaction too, as the manual always said. |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
-| [An Iceberg folder shows old rows after its catalog has moved the metadata without a sign](iceberg_is_stale_after_a_move_that_leaves_no_sign.md) | Such a table takes `SET LOCATION` after each commit that is to be seen. |
 | [An Iceberg table that was moved from Hadoop's catalog to another goes on showing its old rows](iceberg_is_stale_after_a_move_to_another_catalog.md) | Up to two more files are read for each statement, and `version-hint.text`. |
 | [An Iceberg table goes on showing its old rows after `write.metadata.path` is set](iceberg_is_stale_after_its_metadata_path_is_set.md) | Two more listings for each statement, and one for each further folder of the table that is neither its data nor a partition, up to 32. |
 | [Iceberg metadata that a writer wrote and failed to commit is read as the table](iceberg_metadata_that_was_never_committed_is_read.md) | Most existing Iceberg tables are refused, and their schedules stop, until an administrator sets their location. A guess can still read what was not committed, and says so in each statement. |
@@ -332,15 +446,22 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [Of a numeric, `fee + 2` and `fee + 2::numeric` were two keys of grouping sets](implied_cast_of_a_number_makes_two_keys.md) | Such a query gets `0A000`, and a stored capture of one `WI001`. So does one that has both keys in every set, as in `GROUP BY fee + 2, fee + 2::numeric, ROLLUP (k)`, which version 0.2.2 answered rightly. Since [a later fix](quoted_number_makes_a_twin_key.md) the plain cases are one key, and are answered. |
 | [An `IN` list lost its members to one that only seemed to fail](in_list_loses_its_members.md) |  |
 | [`INFER` cut a file of semicolons at its decimal commas](infer_cuts_a_european_sheet_at_its_decimal_commas.md) | A file of commas whose header and rows all have as many semicolons needs a list of columns. |
+| [Under INFER, a later file's values lose their `Z`, or their date, with no error and no notice](infer_cuts_a_later_files_zone_or_date.md) |  |
+| [COPY … INFER does not see a table that its name stands for, unless that is in the first schema of the path](infer_loads_past_a_temporary_table_into_a_new_one.md) |  |
+| [One `n/a` makes INFER store a column of amounts as text, so 9.90 is the dearest fee](infer_makes_amounts_text.md) | A file that was meant to have such a column as text needs its table made first. |
 | [One `n/a` made `INFER` store amounts as text, and nothing said so](infer_makes_amounts_text_without_a_notice.md) | Postcodes and telephone numbers get that notice too. |
+| [In a JSON file, one "n/a" or "" makes INFER store amounts or dates as jsonb or text, and here there is not even a notice](infer_makes_json_amounts_text.md) | A key whose strings are all like `1.10` becomes a number, as it does in a CSV. |
+| [INFER now makes numbers of JSON's strings "1.1" and "1.10", which then are one group, and drops the plus of "+49.301234" in CSV too. 0.6 keeps them as text](infer_makes_numbers_of_json_versions_and_telephone_numbers.md) | Only a key's first 1,000 different numbers are compared. |
 | [`INFER` rounds a month's last instant into the next](infer_rounds_a_months_last_instant_into_the_next.md) | pandas' `Timestamp.now()` has only microseconds, but true nanoseconds need a table made beforehand. Tables that were loaded before keep their rounded values. |
 | [`COPY … INFER` changes the integers of one file if another has that column as a float](infer_rounds_integers_beside_a_float_file.md) | With large integers it is a `numeric`, so a NaN or an infinity in it fails the load. Tables that were loaded before keep their rounded values. |
+| [Under INFER, a later Parquet file's list [1.5, 2.49] is stored as {2,2}, with no error and no notice](infer_rounds_the_members_of_a_list.md) | Under `INFER` a list's members are converted twice. |
 | [A daily load with `INFER` still changed a later file's codes and slots](infer_still_changes_a_later_files_texts.md) |  |
 | [`INFER` loads the slot `2026-03-01 10:00-11:00` as an instant](infer_takes_a_time_slot_for_an_offset.md) | An instant west of Greenwich that is written with a space and without seconds is inferred as text. |
 | [`INFER` took a sheet's title for its header](infer_takes_a_title_for_the_header.md) | A file without a header whose first row has words above all its numbers needs a list of columns. |
 | [`INFER` turned a text such as `2026-01-31 East` into an instant](infer_turns_a_date_and_a_word_into_a_moment.md) |  |
 | [An inferred scale rounded the next file](inferred_scale_rounds_later_files.md) |  |
 | [A daily load with `INFER` rounded a later file's fractions, and dropped its times and offsets](inferred_type_changes_a_later_files_values.md) | A load that is meant to round must leave `INFER` out. Values of another type than their column's are read twice. |
+| [Under ROLLUP, a call whose body equals another key is merged with that key, and the subtotals show a value in the place of NULL](inlined_call_is_taken_for_another_grouping_key.md) |  |
 | [A statement's question was asked at one point only, if its axis read the input through `what_if()`](inner_axis_hides_an_outer_input_of_its_name.md) |  |
 | [A one-time test over no rows raises no error in some subqueries of `FROM`](inner_one_time_test_raises_no_error.md) | None until a statement has failed once. |
 | [A sweep's statements took the values of an inner question's input](inner_question_takes_a_sweeps_input.md) | A copy of the statements for each question at each point. |
@@ -353,6 +474,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [On `pg_catalog`, three days were not longer than one](intervals_on_pg_catalog_are_compared_by_their_parts.md) |  |
 | [An UPDATE with a subquery reported a NULL where PostgreSQL reports a later column's overflow](joined_update_checks_not_null_too_early.md) |  |
 | [`json_agg` of arrays puts a line feed before a NULL](json_agg_of_arrays_breaks_the_line_before_a_null.md) |  |
+| [A `json` column was accepted as a key](json_column_is_accepted_as_a_key.md) | A table of 0.6 keeps such a key, which goes on comparing texts. |
+| [COPY … TO (FORMAT json) writes every timestamptz in UTC, so a call of 1 April in Paris is exported as one of 31 March](json_export_ignores_the_sessions_time_zone.md) |  |
 | [A JSON file of one line was taken for a header](json_is_taken_for_a_header.md) |  |
 | [Under grouping sets, a key in another spelling was not found where PostgreSQL finds it](key_in_another_spelling.md) | A stored capture whose subtotals had the mistake binds to another plan, so it is rerun until it is refreshed. `d AT TIME ZONE 'UTC'` under `ROLLUP (d::timestamptz)` alone now gets `42803`, as in PostgreSQL. |
 | [Under grouping sets, `HAVING` took a key's value where PostgreSQL has taken the key apart](key_is_found_in_an_or_that_having_factors.md) | `HAVING k > 1 AND b OR k > 1 AND e` is refused under `ROLLUP (b OR e)`. |
@@ -367,8 +490,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A DELETE on a left-joined table left padded rows that a rerun does not have](left_join_takes_another_tables_uniqueness.md) | The query is planned once for each such question. For what 0.2 made in this way, see `captures_of_0_2_keep_wrong_terms`. |
 | [A lever offered a plan that the capture lacked](lever_offers_a_plan_that_the_capture_lacks.md) |  |
 | [`CREATE TABLE AS` gave a scale out of a subquery with `LIMIT ALL`](limit_all_gives_a_scale.md) | A `WITH` query with `LIMIT ALL` now [loses a scale](folded_case_loses_its_scale_on_the_way_up.md), as one with any other limit does. |
+| [The same `ALTER CAPTURE … ALLOW` makes a capture `stale`, once its function has gained an overload](line_that_is_allowed_again_makes_a_capture_stale.md) | To send a line again does not renew its function. `REFRESH CAPTURE` does. |
 | [Under `DMY`, a sweep's `'01.04'` has the month first if stored SQL adds the year](listed_day_and_month_is_read_with_the_month_first.md) |  |
 | [Only the first page of a spoilt S3 listing was loaded](listing_ends_early_in_silence.md) |  |
+| [In a view, the literal argument of a user's function named `trace`, `answer` or `sources` is read in the reader's time zone](literal_of_a_function_named_trace_takes_the_readers_zone.md) | A stored text that has one of those five words is parsed once or twice more, for a reader in another zone. |
 | [A literal that was the subject of a `CASE` lost its trailing spaces beside a `character`](literal_subject_of_case_loses_its_spaces.md) |  |
 | [A load that overlaps a `TRUNCATE` leaves a file's rows in the table twice, though `NEW_FILES` is used](load_beside_a_truncate_takes_a_file_twice.md) | A stored field. The later of the two gets `40001`, or is run again if it is a transaction by itself. |
 | [A load with `NEW_FILES` that found nothing did not conflict with a `TRUNCATE`](load_of_no_new_file_misses_a_truncate.md) | The second of the two gets `40001`, as the manual says. |
@@ -380,6 +505,9 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | A capture keeps terms for a check that its classes reach. |
 | [A merge of small segments could take two that were no neighbours](merge_finds_a_run_around_another.md) |  |
 | [`MERGE` took away a key that `RESTRICT` protects](merge_ignores_restrict.md) | Under `RESTRICT`, a query for each edit, and a second pass over the lots. |
+| [A large MERGE commits though it takes away a key that ON DELETE RESTRICT protects](merge_in_lots_ignores_restrict.md) | Under `RESTRICT`, the rows of the lots stay in memory while the other constraints are checked. |
+| [A large MERGE deletes a key under ON DELETE RESTRICT, though a row that it inserts refers to that key](merge_in_lots_ignores_restrict_for_the_rows_it_inserts.md) | Under `RESTRICT`, the rows of the lots stay in memory while the other constraints are checked. |
+| [A MERGE whose clauses cover every source row inserts thousands of customers twice, and thousands not at all](merge_loses_rows_of_a_source_that_sums_floats.md) | Each term of such a sum is made a decimal, and the last digits may be none that PostgreSQL gives. Statements without a sum of floats pay nothing. |
 | [A `character` that `USING` had merged with a `text` was compared with its trailing spaces](merged_character_keeps_trailing_spaces.md) | That refusal, also where the value is only shown, which version 0.2.2 answered rightly. An older capture with such a join is bound to another plan, and so is rerun until it is refreshed. |
 | [A `varchar` that `USING` merges was listed as `text`, and some untyped operands were refused](merged_varchar_is_listed_as_text.md) |  |
 | [With two of three nodes dead, `/metrics` goes on saying that all is whole](metrics_say_whole_with_most_nodes_dead.md) |  |
@@ -390,11 +518,16 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [After a table was renamed and captured anew, its named scenarios gave the baseline](named_scenario_loses_its_renamed_table.md) | An optional field in a table's record, of up to 64 names. A rename that an earlier version made is not known, so scenarios from before it have to be written anew. A node of an earlier version forgets the names when it writes to the table. |
 | [A named scenario changed a dropped table that had lost its name before the scenario was made](named_scenario_passes_to_a_dropped_namesake.md) |  |
 | [A named scenario changed a table that had lost its name before the scenario was made](named_scenario_passes_to_a_former_namesake.md) | An optional field in every entry. A scenario that an earlier version made lacks it. A table stays ruled out if it gets the name back and loses it once more. A statement that is written in the question itself means every table that has had the name. |
+| [After an unrelated ADD COLUMN, a named scenario that makes JSON of a row gets keys such as "usd #9ac5e547c3ed4de2"](named_scenario_sees_a_row_under_inner_names.md) |  |
 | [A named scenario that broke a foreign key got a figure](named_scenario_skips_its_foreign_key.md) | A named scenario that changes the parent of what is asked needs `SELECT` on that parent, as a typed one does. |
 | [A named scenario, a stored question and relaxed SQL go over to another function](named_scenario_takes_a_later_overload.md) | A scenario fails once an overload is dropped that its call could have meant, though it did not, until `REFRESH SCENARIO`. A view keeps its questions' functions from being dropped. Relaxed SQL with definitions does not run on PostgreSQL. |
+| [Two captures under one named scenario disagreed on a sum of floats](named_scenario_with_a_sum_of_floats_differs_between_its_captures.md) | A sum of floats is exact, and slower, also in a named scenario that only one capture reads. |
 | [Two named scenarios with the same question get one answer, for two captures](named_scenarios_share_a_question_across_captures.md) |  |
 | [A correlated subquery over groups, DISTINCT or a window failed on a row that matches no outer one](nested_source_fails_on_other_keys.md) | The second try reads the outer rows once more. Eleven of those 700 now answer where PostgreSQL fails, as we did: it computes the subquery for rows that the answer does not need, mostly to hash an `EXISTS`. |
+| [A CSV that has gained a field loads that field into the column which its folder gives, with no error and no notice](new_field_of_a_csv_replaces_its_folders_value.md) | A header that has the folder's column under an unrelated name, as `Monat` under `month=3`, needs a list of columns. |
+| [A CSV under month=3 that has gained the field `fee_per_month` stores that as the month](new_field_that_has_a_folders_word_replaces_its_value.md) |  |
 | [`COPY` with `NEW_FILES` loads a file twice if its folder also has a link to it](new_files_loads_a_linked_file_twice.md) |  |
+| [CREATE TABLE AS over a function of a set gives a column the limit of the function's source](new_table_takes_the_wrong_limits.md) |  |
 | [A view that was made today was respelled as if version 0.2 had stored it](new_view_is_respelled.md) | A manifest has a new field, `is_spelled_anew`, which is safe to lose. |
 | [A change that took effect was said to have none](no_effect_notice_is_false.md) |  |
 | [A node with superseded time zones answered captures by them](node_with_old_time_zones_answers_from_old_terms.md) | A node that is behind refuses those captures until it is restarted with the latest rules. |
@@ -415,6 +548,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A named scenario lost a renamed table that an older node had written to](older_node_forgets_former_names.md) |  |
 | [A scenario, a view or a capture that an earlier version stored could keep that version's mistake](older_records_keep_their_mistakes.md) | An optional field in every entry. Some older records that were right are refused with those that were not, and [the manual](../../docs/operating.md#upgrading) says what to make again: a scenario over a dropped table that no capture knows, a view with a list of aliases over a capture's `*`, and a capture whose operands never are NULL, which is rerun until it is refreshed and gets `WI001` if its tables are gone. |
 | [An older view lost its rows at the upgrade](older_view_is_reordered_with_nothing_changed.md) | Such a comparison gets `55000` until the view is made again. An older view that has a `t.*`, and compares with a subquery over a named scenario's capture, can get `55000` though it is right. |
+| [`jsonb_agg(i)` over a function that RETURNS TABLE of one column gives [{"id": 1}, …] for [1, …]](one_column_function_becomes_json_objects.md) |  |
 | [Grouping sets that listed one key in two spellings could differ in their subtotals](one_key_is_listed_in_two_spellings.md) | Such a query is not answered, even if the difference would not have shown in its rows: 15 of 4,000 such random queries are refused, of which 2 had been wrong. A stored capture of one can no longer be rerun or refreshed. |
 | [One telling name in a header was ignored](one_telling_name_in_a_header_is_ignored.md) |  |
 | [A subquery that PostgreSQL runs before it reads any row raised no error if there were none](one_time_test_raises_no_error.md) |  |
@@ -425,9 +559,13 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A month that pandas shows as 2026-03 is loaded from Parquet as 674](pandas_period_is_loaded_as_its_ordinal.md) | An external table that has such a column as a `bigint` needs `REFRESH COLUMNS`. |
 | [One parameter for a date and a timestamp stores midnight in the timestamp](parameter_for_two_columns_loses_its_time.md) |  |
 | [A bound parameter without a type got a new one at each use](parameter_has_a_type_for_each_use.md) |  |
+| [`to_jsonb(customer)` in a function with the parameter `customer` gives the argument, and not the row of `customers customer`](parameter_hides_a_whole_row.md) | A body such as `SELECT … FROM customer WHERE id = customer`, which PostgreSQL refuses, used to get the parameter. It now gets `0A000`, with a hint. |
 | [A parameter of a sweep's axis was widened by a later use](parameter_of_an_axis_is_widened_by_a_later_use.md) |  |
+| [A parameter of an upsert or a `MERGE` had a type for each clause](parameter_of_an_upsert_or_merge_has_two_types.md) | A `MERGE` with untyped parameters is bound once more. A statement whose first use makes a parameter a text, and whose second needs a number, now gets `42804` as in PostgreSQL. |
 | [A damaged Parquet file was loaded with wrong values, though its checksums showed the damage](parquet_checksums_are_ignored.md) | A CRC-32 over each page that has one. |
 | [A Parquet float lost its cents](parquet_float_loses_digits_in_numeric.md) |  |
+| [A Parquet timestamp with a zone is stored in a `time` column as UTC's clock, and in a `timestamp` column as its own zone's](parquet_instant_gets_utcs_clock_in_a_time_column.md) |  |
+| [A Parquet struct's instant becomes JSON in UTC, though its writer and the loading session are both in Paris](parquet_instant_in_a_struct_falls_on_utcs_day.md) |  |
 | [Midnight in Paris was loaded as the day before](parquet_time_zone_is_dropped.md) |  |
 | [A partition's value was lost above a subfolder](partition_value_is_lost_above_a_subfolder.md) |  |
 | [On `pg_catalog`, a subquery's unnamed column, the order of intervals and `current_schemas(true)` were not PostgreSQL's](pg_catalog_keeps_some_of_datafusions_ways.md) | There, an interval gets `0A000` under `DISTINCT`, `GROUP BY`, a set operation other than `UNION ALL`, `USING`, `nullif`, `ANY` or `IN` with a subquery, and as the key of a window or of an aggregate's order, even if the answer would have been right. The difference of two times does not. |
@@ -435,14 +573,18 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A batch that fails halfway leaves its first half committed](pipeline_half_commits.md) | A batch can get `40001` where its statements were tried again one by one. So can one statement whose `Sync` comes late. |
 | [`k + 2` and `k + +2` were one key of grouping sets](plus_sign_makes_no_key_of_its_own.md) | `coalesce(code, 'a')` beside `coalesce(code, 'a'::varchar)` is refused too, though that may be one key. |
 | [SHOW POLYNOMIAL failed on a guarded division, and printed baseline numbers for variables](polynomial_is_not_the_captures.md) | A cell with an inner aggregate has a line for each of the inner terms. |
+| [A portal whose query reads its table only through a function shows rows that were written after its Bind](portal_over_a_function_sees_later_writes.md) | A portal that is bound ahead of its execution takes a snapshot also for a function that reads nothing. |
 | [A portal that writes looked up its names when it was executed, not when it was bound](portal_that_writes_finds_its_tables_late.md) | That refusal, where PostgreSQL writes to the first table. A table that is dropped and made again in between is written to, where PostgreSQL refuses the `DROP`. With a search path or temporary tables, a `Bind` whose `Execute` has not arrived parses the statement once more. |
 | [A prepared statement's parameter changed its type along with the column beside it](prepared_parameter_changes_its_type.md) |  |
 | [A prepared `SELECT *` goes on answering after its columns have changed places](prepared_statement_swaps_its_columns.md) |  |
 | [`has_table_privilege()` and its kin fold a role's name](privilege_functions_fold_a_roles_name.md) |  |
 | [PURGE turned a capture to the view that had taken a name](purge_follows_a_renamed_view.md) | A view that was replaced reaches a capture only by `REFRESH CAPTURE`. An optional field in a capture's entry holds the views' queries. An earlier version noted none, so its capture over views gets `WI004` once a table of it is altered, until it is refreshed. |
 | [`PURGE` turned a capture to a view that had taken its table's name](purge_follows_a_view_in_the_tables_place.md) | `WI004` until the capture is refreshed, also if the view in a table's place lists all its columns, or if a view was made again after a harmless rename or drop of a column. |
+| [`PURGE` changes what a capture of whole rows shows: it gains the columns that its table has got since, and a grantee reads them](purge_gives_a_captures_whole_row_a_later_column.md) | One more binding of the query, if one of its tables has other columns than were pinned. |
+| [After a purge or a scheduled refresh, a scenario misses a later column that it reads through a `*`](purge_hides_a_later_column_from_a_scenarios_star.md) | None. `sources()` and `DESCRIBE CAPTURE` still show the pinned name until `REFRESH CAPTURE`. |
 | [PURGE of a temporary table succeeded, and left its deleted rows on the disk](purge_leaves_a_temporary_tables_rows.md) | The error also comes if the unused file was another temporary table's. |
 | [PURGE let a capture's bare name pass to another table](purge_lets_a_bare_name_pass_to_another_table.md) | Such a capture stays `unpurged` until it is refreshed, even if the bare name always meant the other table. |
+| [After `ADD COLUMN`, a purge has a capture sum another column, if its query names a join's columns by their places](purge_shifts_the_names_of_a_joins_columns.md) |  |
 | [PURGE turned a capture to the table or the column that had taken a name](purge_turns_a_capture_to_another_table.md) | Such a capture stays `unpurged` until it is refreshed, replaced or dropped, as one whose table has only been renamed did already. A column counts if its old name occurs anywhere in the definition. |
 | [A question in a statement gave one capture another's version of a table](question_in_a_statement_takes_the_first_captures_version.md) | A question in a statement could be asked once for each capture, and is refused instead. |
 | [A question in a view's `FROM` looked up its names each time that it was read](question_in_a_view_finds_its_tables_late.md) | A lasting view whose question names a temporary table is refused, as any other is. |
@@ -455,14 +597,17 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A question went by the old type and default of a retyped column that it did not name](question_still_uses_a_retyped_columns_old_type_and_default.md) |  |
 | [A statement's question still computed in today's type under a `SWEEP` or a `COMPARE`](question_under_an_exploration_still_computes_in_todays_type.md) |  |
 | [A sweep over a parameter gave a flat line if its question set that too](questions_own_set_overrides_a_swept_parameter.md) | None. The line is still flat if a statement before the question's `SET` reads some capture or question that does not depend on the parameter. |
+| [The default of a function with a quoted body is read in the caller's time zone, and so is six hours off](quoted_functions_default_is_bound_at_each_call.md) | The functions that a default calls cannot be dropped without it. A capture that 0.6 made with a moved default is `stale`. |
 | [A rebuild of an empty table by `DELETE` and `COPY` beside a `NEW_FILES` load leaves each file in it twice](rebuild_of_an_empty_table_takes_files_twice.md) | A plain load in a transaction block gets `40001` if `NEW_FILES` has taken one of its files meanwhile. |
 | [After a clean stop that one of five nodes does not survive, `whatif cluster recover` says to drop intact tables](recover_says_to_drop_intact_tables.md) | The command waits for nodes that are joining. |
 | [A refresh after a reload counted a formerly heavy key's rows twice](refresh_after_a_reload_counts_a_formerly_heavy_key_twice.md) | The one refresh after such a reload exchanges rows, or starts afresh. |
 | [A refresh kept terms whose scope had been judged by other time zones](refresh_keeps_terms_whose_scope_had_other_time_zones.md) | Such a capture is rerun after any new edition, until it is refreshed. |
+| [After a view is reworded and the capture refreshed, `WHY NOT` looks for its operators where they were](refresh_leaves_why_not_with_old_positions.md) | Such a refresh is a full one. |
 | [A scenario for `prices` changed a refreshed capture of `old_prices`](refreshed_capture_of_the_old_table_takes_the_scenario.md) | None. Until it is refreshed, the scenario does go on changing such a capture, as docs/sql.md says. |
 | [A `regclass` as text was a number, and `has_schema_privilege` was always true](regclass_as_text_is_a_number.md) | None. Without the cast to text, it is [still shown as a number](more_small_differences_from_postgresql.md). |
 | [`'Plans'::regclass` was not folded](regclass_keeps_its_case.md) | Capitals now need quotes there, and an unknown name is an error, as in PostgreSQL. |
 | [Two FETCH FIRST ROW ONLY were one operator to relaxed_sql, which dropped both](relaxed_sql_drops_two_limits_for_one.md) | A capture of 0.2 with two such limits answers `WHY NOT` by reruns until it is refreshed. |
+| [relaxed_sql reads today's clock if now() or current_date is inside a function](relaxed_sql_drops_what_it_wrote_into_a_function.md) | Two more bindings for each explanation with a call. SQL that carries a definition runs here, and not on PostgreSQL; that is now so also for a function that reads the clock. |
 | [Relaxed SQL was checked to bind, but not to be the query that was searched](relaxed_sql_is_not_held_to_its_plan.md) | An explanation whose outline differs needlessly costs a run of its query. |
 | [WHY NOT named a condition on now() or current_date, but left it in relaxed_sql](relaxed_sql_keeps_a_condition_on_now.md) | Each `WHY NOT` binds the capture's query again, which also mends captures of 0.2, and binds each relaxed query. |
 | [`relaxed_sql` kept the names from before a rename](relaxed_sql_keeps_the_names_before_a_rename.md) | Each explanation looks its tables up in the catalog's snapshot. |
@@ -470,6 +615,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [An explanation did not hold in PostgreSQL where ordered rows were joined before relaxed SQL numbered them](relaxed_sql_numbers_a_whole_join.md) | Such relaxed SQL is longer. That for an alias has a further join, so it is run on the pinned versions before it is returned. |
 | [An explanation did not hold in PostgreSQL where tied rows of a sorted subquery were joined to several partners](relaxed_sql_numbers_rows_too_coarsely.md) | Such a query has one more window, which is partitioned and so is spread over the nodes. Its equal rows are numbered otherwise than before, and than in a capture made before. Each such explanation costs a run of its query. Once the tables are gone that run cannot be made, so the two other differences then go unchecked. |
 | [`relaxed_sql` read a namesake that came earlier in the search path](relaxed_sql_reads_a_namesake_in_the_search_path.md) |  |
+| [After a table is renamed and replaced, relaxed_sql reads the new one through a function with a quoted body, and lacks the row](relaxed_sql_reads_a_replaced_table_through_a_function.md) | Two more bindings for each explanation with a call. SQL that carries a definition runs here, and not on PostgreSQL; that is now so also for a function that reads the clock. |
 | [When a relaxed join's conjuncts moved to WHERE, a bare name came to mean another column](relaxed_sql_rebinds_a_moved_name.md) |  |
 | [`relaxed_sql` showed `"as stored"(…)`](relaxed_sql_shows_the_record_of_stored_columns.md) |  |
 | [relaxed_sql did not run in PostgreSQL if a sorted branch of a UNION had NULL as a column](relaxed_sql_sorts_by_an_untyped_literal.md) |  |
@@ -490,8 +636,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`ON UPDATE RESTRICT` lets a key in use go from 1.0 to 1.00](restrict_lets_a_key_change_its_spelling.md) | Two texts for each row whose key of such a type is set, under `RESTRICT`. |
 | [A resumed read through a store that ignores ranges loaded its first rows twice](resumed_read_doubles_rows.md) |  |
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
-| [RETURNING shows a value that was not stored](returning_shows_a_value_that_was_not_stored.md) | The refusal. |
-| [A change of type gives a `CHECK`'s literal another meaning](retyped_column_changes_its_checks_literals.md) | Such a constraint has to be dropped and added again. |
+| [RETURNING shows a value that was not stored](returning_shows_a_value_that_was_not_stored.md) |  |
+| [The default of a `date[]` that became a `timestamptz[]` was converted in the zone of the `ALTER`](retyped_arrays_default_is_converted_in_the_alterers_zone.md) |  |
+| [A change of type gives a `CHECK`'s literal another meaning](retyped_column_changes_its_checks_literals.md) | The constraint is listed with those casts from then on. |
+| [A change of type added casts to a `CHECK` that PostgreSQL's lacks](retyping_adds_casts_to_a_check_that_postgresql_lacks.md) |  |
 | [A few conjuncts of a change were tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) |  |
 | [A role named `"10"` takes the administrator's place in `has_table_privilege`](role_named_10_takes_the_administrators_place_in_the_catalog.md) |  |
 | [Over sorted rows, some groups show another of equal values than PostgreSQL](rollup_and_ordered_aggregates_lose_the_order_of_equal_values.md) | Only such groups over ordered rows fold texts. |
@@ -505,23 +653,34 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A scenario's `*` kept a dropped last column](scenario_star_keeps_a_dropped_last_column.md) |  |
 | [After `ADD COLUMN`, a scenario's `*` left the new column out](scenario_star_leaves_out_an_added_column.md) | Such a statement gets `42703`, since the capture has no values for the column. |
 | [A scenario that broke a constraint got a figure](scenario_that_breaks_a_constraint_is_answered.md) | None for a table without constraints, or a statement that sets no constrained column. Scripts that declare constraints have to keep them, or say `NOT ENFORCED`. |
+| [In one SELECT under one scenario, two captures of the same query and the table itself give different totals](scenario_with_a_sum_of_floats_differs_between_its_captures.md) | Each term of such a sum is made a decimal, and the last digits may be none that PostgreSQL gives. Statements without a sum of floats pay nothing. Nor does a scenario about one capture. |
+| [After one node has shown a new contract, another still answers a scenario that deletes its plan, where PostgreSQL gives 23503](scenarios_constraint_is_checked_on_rows_older_than_another_node_showed.md) | Such a scenario asks the catalog while a linked table is being written. |
 | [A schedule goes on with a view's former meaning, once that is made again over a new column](schedule_misses_a_view_made_again_over_a_new_column.md) |  |
 | [A scheduled capture stayed stale after its table was renamed](scheduled_capture_stays_stale_after_a_rename.md) | A rename alone no longer makes any capture stale. |
+| [With two schemas in the path, `fee(1)` calls `a.fee(numeric)`, though `b.fee(integer)` fits exactly](search_path_picks_a_function_by_name_alone.md) | None where only one schema has the name. |
 | [With a search path, a `SELECT` finds its names in one snapshot and reads them in the next](search_path_reads_two_snapshots.md) |  |
+| [The inner level of a pandas index is lost if its values happen to be evenly spaced](second_level_of_a_pandas_index_is_null_where_its_ids_are_consecutive.md) |  |
 | [`SEEK` cut its values to 32 bits](seek_cuts_its_values_to_32_bits.md) | A search across that limit asks its points one by one. A vector whose bounds do not prove a fit is read once more. |
 | [`SEEK` kept six digits of a `real`](seek_keeps_six_digits_of_a_real.md) |  |
 | [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | A target that is out of reach takes up to a minute, or 3 s where the range is given up. Whether it is depends on the pace of the tries, so a busy cluster may say `not_found` where an idle one says `unreachable`. |
 | [`SEEK` named neither neighbour of the crossing](seek_names_neither_neighbour.md) |  |
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
+| [`SERIALIZABLE` forgot the rows that a constraint had read](serializable_forgets_what_a_constraint_has_read.md) | More `40001` for transactions that roll back to a savepoint. A write that a later one undoes is [still forgotten](serializable_forgets_the_check_of_a_write_that_another_undid.md). |
+| [`SERIALIZABLE` missed a change of the constraints that it had read](serializable_ignores_changed_constraints.md) | A serializable writer that has looked a table up gets `40001` if that gains or loses a constraint, or a child. |
 | [`SERIALIZABLE` commits although a system view that it read has changed](serializable_ignores_system_views.md) | More `40001` under `SERIALIZABLE`. Other commits wait for the two steps of one that has listed names. Serializable commits that looked up the same schema take turns. A block's snapshot is now also taken by `whatif.captures`. |
 | [`SERIALIZABLE` commits although a view or a named scenario that it read has been replaced](serializable_ignores_views_and_scenarios.md) |  |
+| [Two SERIALIZABLE transactions both commit, though each INSERT's scenario read the table that the other has added to](serializable_insert_forgets_what_its_scenario_read.md) | One of two such transactions gets `40001`. |
+| [A `SERIALIZABLE` writer commits the value of a function, though an overload that fits better was made meanwhile](serializable_misses_a_function_that_was_made_meanwhile.md) | The commit of such a transaction is decided again if any name changes at that instant, as it is after a listing. Only a changed overload makes it fail. |
 | [`SERIALIZABLE` overlooks a change to the grants or comments of a table that it has read](serializable_misses_changed_grants.md) | A serializable writer gets `40001` beside a `GRANT` on a table that it has read. |
+| [The rows that a recursion's step makes of a list or a series come sorted by value](series_in_a_recursive_step_loses_its_order.md) | Where its order shows, such a recursion sorts each round, runs on one node, and is run whole under a scenario. |
 | [`set_config` gives its argument back, and not the setting's value](set_config_gives_its_argument_back.md) |  |
 | [`set_config(name, NULL, …)` succeeds and does nothing](set_config_to_null_keeps_the_scenario.md) |  |
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
 | [`COMPARE SHAPLEY` asked a statement's question only once](shapley_asks_a_statements_question_once.md) | The question of the nth statement runs up to 2ⁿ⁻¹ times. One that `what_if()`'s string has too, word for word, is refused as standing under two scenarios. |
 | [A scenario's date parameter was a day early, if it also met a `timestamptz`](shared_date_parameter_moves_back_a_day.md) | One binary value cannot carry both a day and the client's zone. So a `timestamptz` column then meets midnight in UTC, or a `date` column an instant, where a driver would send PostgreSQL two values. Use two parameters. A `7.0` that is shared by an `integer` and a `numeric` gets `22P02`, as it does in text. |
+| [A spreadsheet's last line of totals is loaded as a row under INFER, and every sum is doubled](sheets_total_doubles_every_sum.md) | Under `INFER`, four columns of text are searched for labels in each file's first 1,048,576 rows. |
 | [A sheet's line of totals was loaded as a row, and nothing said so](sheets_total_is_loaded_as_a_row.md) | The numbers of each text's first 1,048,576 rows are added up. |
+| [A CSV without a header that lacks its last column, under a folder such as month=3, is loaded with its fields in the wrong columns. 0.6 gives 22P04](short_file_under_a_folder_is_shifted_into_other_columns.md) |  |
 | [While one lake does not answer, `/metrics` has no capture's lag](silent_lake_hides_every_captures_lag.md) | A scrape takes 3 s while a lake is silent. |
 | [`SKIP` counted a stray CR as a line, and loaded the header](skip_counts_a_stray_cr_and_loads_the_header.md) |  |
 | [A slow backup sets the time of the latest backup back](slow_backup_sets_the_last_backups_time_back.md) |  |
@@ -546,13 +705,19 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A statement's error is lost beside a sweep that has no points](statements_error_is_lost_beside_a_sweep_without_points.md) | A sweep without points fails on a faulty scenario also where it stands alone. |
 | [A statement's question computed in a column's type of today](statements_question_computes_in_todays_type.md) |  |
 | [A stored range's literal is read in its reader's time zone](stored_range_literal_takes_its_readers_zone.md) |  |
+| [After ADD COLUMN, a view over a question loses every key of `to_jsonb(t)` that its text does not spell, so a sum of 30 becomes NULL](stored_whole_row_is_garbled_by_a_new_column.md) | The written-out text of an altered table lists all its former columns. |
+| [A STRICT function of a set gives its rows sorted by value, whatever its ORDER BY says](strict_function_loses_its_order_by.md) | A sort where the order shows. |
 | [Beside a percentile, `string_agg` over sorted rows takes the percentile's order](string_agg_takes_the_order_of_a_percentile.md) | None. An older capture of this shape [is put in doubt](upgrade_trusts_a_string_agg_in_a_percentiles_order.md). |
+| [A long word in a string is cut to 63 bytes, if the string is given to a user's function named `trace` or `answer`](string_of_a_function_named_trace_is_cut.md) | The statement is parsed again only if one of its strings has a long word. |
+| [A correlated subquery or a function in a recursion's step makes all its rounds, the seed too, come sorted by value](subquery_in_a_recursive_step_loses_the_seeds_order.md) | The seed's keys are carried, where the order shows. |
 | [A subquery inside FROM failed on a row that the outer query drops](subquery_in_from_fails_on_a_row_dropped_later.md) | Only in a second try, which tests those conditions twice. |
 | [A key that holds another key's subquery was NULL in its own subtotals](subquery_key_inside_another_key.md) | A capture that was made of such a query before has to be refreshed. [Rarer forms still differ](key_that_is_shown_twice_has_other_subtotals.md). |
 | [A key with a subquery that two grouping sets list was NULL in one](subquery_key_listed_twice.md) | A capture that was made of such a query before has to be refreshed. |
 | [A subquery's column that only a reloaded table has was read from the table around it](subquery_of_a_reloaded_table_reads_the_outer_one.md) |  |
 | [On `pg_catalog`, a correlated subquery in a select list was null, and so was every default](subquery_on_pg_catalog_is_null.md) | A correlated subquery that DataFusion cannot plan even so, as one with a `LIMIT`, gets `0A000` where it gave null. |
 | [A subquery that no row asked for raised an error](subquery_that_no_row_asks_for_fails.md) | Such a statement holds back its first 100,000 rows, and one that truly fails runs twice: under a scenario, the second time as a rerun, whatever `undeclared` says. If the capture's tables are gone, or the error comes after those rows, it stands. |
+| [In a function's body, `$1` reads a subquery's column in the place of the argument: 44 becomes 40](subquerys_column_hides_a_numbered_parameter.md) | A body cannot name a table's column `"$1"` without the table's name before it. |
+| [json_agg(s) or to_jsonb(s) of a subquery that has a LEFT JOIN gives null for each row without a partner](subquerys_row_is_null_if_its_left_join_misses.md) | None. The column is pruned unless a whole row reads it. |
 | [`substr(text, $1)` with 3 looked for the pattern "3"](substr_takes_a_number_for_a_pattern.md) |  |
 | [A node whose machine had been suspended woke with a lease that seemed valid](suspended_machine_answers_the_old_way.md) | A forward jump of the wall clock costs one heartbeat. |
 | [After a table was reloaded by a swap of names, a named scenario gave the baseline](swapped_table_gives_the_baseline.md) | Optional fields in every entry. For a name that a table took later, see [`late_name_is_lost_with_its_table`](late_name_is_lost_with_its_table.md). |
@@ -576,6 +741,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`AT TIME ZONE` on `pg_catalog` gave the time in UTC](time_zone_on_pg_catalog_is_passed_over.md) | That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the type stayed `timestamptz` until [a later fix](pg_catalog_keeps_some_of_datafusions_ways.md). |
 | [A `timestamp` on `pg_catalog` was shown as a `timestamptz`](timestamp_on_pg_catalog_gets_a_zone.md) | One more relation is derived when the listing changes. |
 | [`json_to_recordset` raises no error for a field that the query does not read](to_recordset_skips_values_that_fail.md) | The fields are converted once more, unless the answer converts them all and the call reads no other table. As all side checks do, it errs towards raising nothing where a `LIMIT` may stop the table that the call reads, and in the step of a recursion. |
+| [COPY … INFER loads a line that says Total and has the exact sum, with no error or notice, if a line such as Average follows](total_above_an_average_still_doubles_every_sum.md) | Under `INFER`, a file's first 1,048,576 rows are added up one by one. |
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
 | [`trace()` beside an accepted capture mixed two editions of a time zone](trace_beside_an_accepted_capture_mixes_two_editions.md) | That statement is refused until the capture is refreshed. |
 | [`trace()` found no rows for a key that the join casts to `real`](trace_carries_a_key_past_a_cast_that_rounds.md) |  |
@@ -586,17 +752,22 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`trace()` hid the rows whose partner a view had dropped](trace_hides_rows_whose_partner_a_view_drops.md) | Such a join reads its left rows twice. |
 | [`trace()` hid what a filter in `ON` dropped](trace_hides_what_a_filter_in_on_drops.md) |  |
 | [`trace()` lost a missing group whose key was a float or a plain numeric](trace_loses_a_missing_group_of_floats.md) |  |
+| [trace() has no row for an inner join to unnest or jsonb_array_elements, though that drops the rows with empty lists and repeats the others](trace_omits_a_join_to_a_list.md) | A trace groups the rows by their lists first. |
 | [`trace()` said that a join dropped rows that have a partner](trace_says_that_a_join_drops_rows_that_have_a_partner.md) | The right side of such a join is read twice more. |
 | [A long name was not found among `COMPARE`'s columns, nor in `pg_catalog`](truncated_name_is_not_found.md) | `COMPARE`'s columns for a name of 62 or 63 bytes are truncated alike, and get `42702` if a query around it names one. |
 | [A question in a sweep's `SELECT` was rounded to the types of its twin in the axis](twin_question_takes_the_types_of_the_one_in_the_axis.md) |  |
 | [Two processes of one address could both hold its lease](twin_takes_over_within_a_heartbeat.md) |  |
+| [A scenario that breaks a foreign key gets figures, if the SELECT reads one capture of the child and another of the parent](two_captures_skip_the_foreign_key_between_them.md) | The query of the check that was skipped. |
 | [Two images from when the cluster had three nodes answer without an acknowledged load](two_images_from_before_the_cluster_grew.md) | On three or four nodes, a power cut that ruins a voter's disk takes `whatif cluster recover`. |
 | [Two old images of disks and a laggard answer without an acknowledged load while the other two voters are away](two_old_images_answer_the_old_way.md) | An operator's step, if a voter does not come through a power cut. |
 | [A scenario that changed nothing changed the answer of a query with two windows](two_windows_break_ties_apart.md) | Further sort keys for each window after the first. |
+| [After RENAME COLUMN, `to_jsonb(t)` in a typed scenario has the old key, unless the new name happens to be elsewhere in the statement](typed_whole_row_has_a_columns_former_name.md) | A statement that writes a former name still has that key in its whole rows. |
 | [Once a capture's tables were dropped, a subquery that no row asked for raised its error under a scenario](unasked_subquery_fails_without_its_tables.md) | A scenario or a relaxed query that truly fails, in a capture with a subquery that can, runs twice. |
 | [The files of a failed Databricks job were loaded](uncommitted_databricks_files_are_loaded.md) |  |
+| [The members of a table's array or JSON list come out sorted by value, and not in their own order](unnest_loses_the_order_of_its_array.md) | Where such an order shows, one more window over the rows that have the lists, and a digest of each list. |
 | [A capture that a purge could not refresh forgets that its table was renamed](unpurged_capture_forgets_a_rename.md) | A question to a capture whose table was dropped looks through the catalog's entries, once for each such table. On five busy nodes with four dropped tables, the median went from 0.8 to 2 ms, and with 950 tables from 1–3 to 6–16 ms, or 20 during commits. With two nodes paused just after a large commit, a first answer took 1.1 s in place of under 10 ms. |
 | [A marker that could not be looked at was taken for absent](unreadable_marker_brings_replaced_rows_back.md) |  |
+| [A JSON load fills a column with its default and says nothing of it, if the objects have ten keys that the table does not want](unused_json_keys_crowd_out_the_notice_of_an_empty_column.md) |  |
 | [The upgrade from 0.5 turns a right scenario over sorted rows into a wrong one](upgrade_changes_a_right_scenario_over_sorted_rows.md) | Those captures are rerun until their next refresh. |
 | [After the upgrade from 0.4, a view of a `COMPARE` shows the difference under the baseline's name](upgrade_from_0_4_shifts_a_compare_views_columns.md) |  |
 | [After the upgrade, a capture was rerun over a lake's pin that was as wrong as its terms](upgrade_reruns_a_misread_iceberg_snapshot.md) | A right capture of an Iceberg folder or a Delta table gets `WI001` too, until it is refreshed or accepted. |
@@ -613,12 +784,14 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [An upload read `1.250` as one and a quarter, and `2,50` as two fields](upload_misreads_decimal_commas.md) |  |
 | [An upload without a header changed its first row](upload_without_a_header_changes_its_first_row.md) |  |
 | [Uploaded prices rounded a scenario's values](uploaded_prices_round_a_scenario.md) | A column shows each value with the places that the file gave it. |
+| [INSERT … VALUES … ON CONFLICT DO UPDATE … RETURNING gives its rows in another order than VALUES, and in a different one from run to run](upsert_returns_its_rows_out_of_order.md) | A sort of the returned rows. |
 | [ON CONFLICT stores the later of two listed rows](upsert_takes_listed_rows_out_of_order.md) | That sort. |
 | [A user's function hides `array_agg`, `jsonb_each` and their kin](users_function_takes_the_name_of_a_built_in.md) |  |
 | [After `40003` a change to a user, or probably to a view, can take effect though the system views showed no sign of it](users_view_does_not_tell_after_40003.md) | A new view, and a new column. One more transaction of the catalog for a commit of several names, and two for a change to a user. A query on `pg_roles` takes a heartbeat, and so is refused without the catalog. |
 | [USING pads a character that PostgreSQL does not](using_pads_a_character_that_postgresql_does_not.md) |  |
 | [The merged column of JOIN USING showed 1 where PostgreSQL shows 1.00](using_shows_the_other_sides_digits.md) |  |
-| [A function's `varchar` is compared with a `character` as a `text`](varchar_function_beside_a_character_counts_its_spaces.md) | Such a value needs a cast. To keep the kind in the signature would spare that. |
+| [A function's `varchar` is compared with a `character` as a `text`](varchar_function_beside_a_character_counts_its_spaces.md) | A function of 0.6 is still refused such a value, until it is made again. |
+| [A view's `fee(1)` goes over to fee(integer, integer), which it calls elsewhere, once that is given a default](view_changes_its_overload_when_another_gains_a_default.md) | One more binding when a text with overloads is stored. A named scenario of 0.6 gets the record only by `REFRESH SCENARIO`. |
 | [A view did not keep the columns that a question in its `FROM` read](view_does_not_bind_its_question.md) | An optional field in a view's record, which a view of an earlier version lacks. A view whose question has a `*` gets `42703` once a column of anything that the question reads is dropped or renamed, even one that it does not use. |
 | [A change to a reloaded table gave a capture's baseline if it read a view of the old one](view_in_a_subquery_lifts_a_refusal.md) | One that changes the new table and itself reads the old is refused too. |
 | [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | Listing a capture over views writes them out. Where that gives another text than it has, it is bound twice. |
@@ -638,13 +811,18 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [Under a filter on a figure, Waterfall lost the rows between a saved scenario's statements](waterfall_loses_filtered_rows_within_a_saved_scenario.md) |  |
 | [`what_if()` gave another answer beside a newer capture](what_if_function_changes_beside_a_newer_capture.md) |  |
 | [A WHERE over a large capture lost rows when the scenario was answered by a correction](where_hides_a_doubtful_correction.md) | One `CASE` for each corrected value of each group. |
+| [WHY NOT gives a false explanation, and a false no_source, for a whole row of a table that is joined with a comma](whole_row_is_not_null_under_a_relaxed_comma_join.md) | None. The upgrade doubts the terms for `WHY NOT` of such a capture, whose questions are then answered by reruns. |
 | [`WHY NOT` takes a whole row for an object of nulls where a relaxed join has none](whole_row_is_not_null_under_a_relaxed_join.md) |  |
 | [`WHY NOT` counted held rows once for each subtotal](why_not_counts_held_rows_once_for_each_subtotal.md) | That count. |
+| [WHY NOT says `no_source` of an account that an inner join to `unnest` drops, though making that join a left one gives the row](why_not_does_not_relax_a_lateral_join.md) | One more switch for each such join. A `no_source` of a query with a last resort reads the pinned tables. |
+| [WHY NOT gives a row that no relaxing makes: its JSON has a key "place in item 1", and relaxed_sql is another query than the captured one](why_not_puts_its_row_numbers_into_json.md) | Longer relaxed SQL for such queries. |
 | [`WHY NOT` relaxed the `WITH` query of a pinned condition](why_not_relaxes_a_pinned_conditions_with_query.md) | Such a query is not relaxed for its other readers either, since relaxed SQL has it once. |
 | [`WHY NOT` relaxed inside a pinned condition](why_not_relaxes_inside_a_pinned_condition.md) | A capture of format 2 with such switches answers `WHY NOT` by reruns until it is refreshed. |
+| [WHY NOT says no_source, "even with everything relaxed", of an account that an inner join to its empty list has dropped](why_not_says_no_source_for_an_empty_array.md) | One more switch for each such join. |
 | [The `detail` of `WHY NOT` shows the internal form of a call](why_not_shows_a_functions_definition.md) |  |
 | [`WHY NOT` suggested a constant that did not help](why_not_suggests_a_constant_that_does_not_help.md) | Fewer suggestions, also under some correlated subqueries. |
 | [A change whose `WHERE` widens an integer could succeed where PostgreSQL fails](widened_conjunct_is_tested_too_early.md) |  |
+| [After a lake widens a struct's fields, old files' values keep their old types, so one value has two spellings and makes two groups](widened_field_of_a_struct_keeps_its_old_type.md) | Some sound captures over lakes are refreshed once. |
 | [A `varchar(2)` default of `'ab   '` stays `'ab'` after the column becomes `text`](widened_varchar_default_loses_its_spaces.md) | Defaults that were cut before stay so. |
 | [`width_bucket` differed from PostgreSQL 15 just below the upper bound](width_bucket_differs_near_the_upper_bound.md) | Such a value is now counted as beyond the range, which is PostgreSQL's answer and not the mathematical one. A capture that has stored the old bucket keeps it until it is refreshed. |
 | [A parameter without a type got it from a window's keys, and in PostgreSQL from the select list](window_settles_a_parameter_too_early.md) | Such a query, and a change with an untyped parameter that reads other tables, is bound twice. |
@@ -696,9 +874,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [Sweeps that crowded each other out waited in a circle](crowded_sweeps_wait_for_each_other.md) | Such queries make more attempts that fail. On a machine that was overloaded too, six of the twelve sweeps then ended within a minute. The others [wait longer](crowded_query_goes_a_minute_without_a_reply.md). |
 | [On a lone node, one damaged manifest stops every `DROP` and every listing](damaged_manifest_blocks_every_drop.md) |  |
 | [One wrong count in a tiny Parquet file took the node past its memory](damaged_parquet_passes_memory_limit.md) |  |
+| [A Parquet file of 400 kB, whose column is nested 50,000 deep, aborts the node](deeply_nested_parquet_aborts_the_node.md) | One more request for each file of a Delta checkpoint. A file with a column that is nested deeper is refused whole. |
 | [Long defaults took a node past its memory limit at one query on `pg_catalog`](defaults_take_pg_catalog_past_memory_limit.md) | Those defaults are not shown whole. |
 | [A message of many empty results took a node far past its memory](empty_results_pass_memory_limit.md) |  |
 | [Links that keep breaking nest a gather without bound](flapping_link_nests_a_gather_without_bound.md) | At that depth a request is given up when its node falls silent and no other answers, so its work is repeated. |
+| [Any function of a range column gets XX000, once the column has a NULL and its values repeat](function_of_a_range_column_with_nulls_panics.md) | One more pass over a vector of few different numbers, where no kernel computes the function. |
 | [Two idle connections kept every statement over 8 KiB off their node](idle_clients_stop_long_statements.md) | A long statement is parsed again if its `Bind` or `Execute` has not arrived with its `Parse`. |
 | [Eight silent `COPY FROM STDIN` stopped every write on their node](idle_copies_block_all_writes.md) | More than eight loads from slow clients can run at once. They share the same buffers. |
 | [One analyst's half-read results made other users' smaller statements fail for memory](idle_cursors_fail_others_for_memory.md) | A query that is crowded out does its work again, and may repeat its notices. One that can never fit hears so up to a minute later on a busy node. |
@@ -713,12 +893,17 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [Many analysts' declared scenarios took nodes past their memory, where the kernel killed them](nodes_die_of_memory_in_a_day_of_scenarios.md) | A node under 1 GiB, or past half of its limit, takes no huge pages. Past three quarters it faults freed pages in again. Processor time against 0.2, as medians of three alternating rounds on one core of a busy machine, with 2 million calls. Other fixes lie between the two programs, and runs of one program differ by up to a half. |
 | [One user's connections can take all the memory that sessions may keep](one_user_fills_what_sessions_may_keep.md) | One user's sessions keep at most a sixteenth of a node's memory, where it was an eighth. |
 | [Twenty half-read results stopped every query on their node](open_cursors_stop_every_query.md) | The number of open streams is no longer bounded by itself, only their memory. |
+| [One statement that is too large, beside two ordinary ones, takes a node of 1,024 MiB past 1,365: the whole machine, by default](others_grow_unchecked_while_a_statement_is_stopped.md) | Beside a statement that is too large, other large ones pause, and may have to start again. A write that cannot gets `53200`. |
+| [A sound Parquet file of 100 kB takes a node of 512 MiB to 1.6 GiB or more, after its statement has already been failed with 53200](parquet_lists_take_a_node_far_past_its_memory.md) | The pages of lists, and the dictionaries of texts, are unpacked twice. |
 | [A long statement kept a core busy for minutes, and could not be stopped](parsing_cannot_be_stopped.md) |  |
 | [A query on `pg_catalog` with many joins or windows, or with a long pattern, outlasted its timeout](pg_catalog_joins_and_patterns_cannot_be_stopped.md) | A higher plan gets `53200`. A pattern with an embedded option such as `(?i)` gets `0A000`, as it does on tables. |
 | [A short query on `pg_catalog` is planned for ever, and keeps all others out](pg_catalog_planning_cannot_be_stopped.md) | Such a query gets `53200`. |
 | [A query on `pg_catalog` with a large `LIMIT` ends the node](pg_catalog_query_ends_node.md) | Other functions, `unnest` and grouping sets get `0A000` on `pg_catalog`. |
 | [`regexp_replace` and `SIMILAR TO` on `pg_catalog` outlast a timeout](pg_catalog_replacement_cannot_be_stopped.md) | On `pg_catalog`, `SIMILAR TO` gets `0A000`, and so do the replacements that are refused on tables, such as those with a quantifier that is not greedy. |
 | [A statement's question crashed on the counts of the changes that it took over](question_panics_on_the_counts_of_changes_taken_over.md) |  |
+| [`WHERE valid @> DATE '…'` panics, with XX000, if a column of ranges has a NULL and few different values](range_column_with_a_null_panics.md) | One more pass over a vector of few different numbers, where no kernel computes the function. |
+| [lower, upper, isempty, @>, && and a cast to text get XX000 on a range column that has NULLs and few different values, such as a contract's term](range_function_crashes_on_a_column_with_nulls.md) | One more pass over a vector of few different numbers, where no kernel computes the function. |
+| [An Iceberg manifest, or a list of manifests, of 300 kB whose Avro record holds itself aborts the node that reads it](recursive_avro_manifest_aborts_the_node.md) | A manifest is unpacked twice. |
 | [Refused scenarios kept the nodes busy](refused_scenarios_keep_nodes_busy.md) | A scenario that always passes its timeout no longer gets a level. Many new shapes at once get theirs over several rounds. |
 | [A regular expression could not be stopped](regular_expression_cannot_be_stopped.md) | Such searches are slower. Groups of a match whose bytes times the pattern's states pass 2²⁸ are refused with `54000`. |
 | [A node can be resident above `--memory-mib`](resident_memory_passes_the_limit.md) | A node within about 130 MiB of its limit maps its code again and again, and from then on has about 5,000 more mappings. That was not timed. |
@@ -749,12 +934,16 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A scenario that is refused still tells which rows it picked](a_refused_scenario_tells_its_rows.md) |  |
 | [A temporary view keeps the rights of a group that its user has left](a_temporary_view_outlasts_a_membership.md) |  |
 | [A view shows its hidden rows to whoever can change its filter](a_view_lends_to_whoever_steers_it.md) | A view that joins an answer to a table needs a grant on that table too. |
+| [A line that ALTER CAPTURE … ALLOW has added keeps its function's old definition through every REFRESH, so a scope that was narrowed stays wide](added_line_keeps_its_old_function_after_a_refresh.md) | A schedule stops when a scope's function changes, as it does for one in the query. |
+| [A line that `ALTER CAPTURE` adds reads its function's literal in the capture's time zone](added_line_reads_its_functions_literal_in_the_captures_zone.md) | A capture of 0.6 with such a line is `stale`. |
 | [An administrator's `CREATE OR REPLACE … CLONE` hands a capture to the analyst who took the name](administrators_clone_goes_to_whoever_took_the_name.md) | An administrator who replaces the capture or scenario of her own group now becomes its owner, as she does with any analyst's. |
 | [On loopback, a wrong password signed in as the administrator](administrators_password_is_ignored_on_loopback.md) | Each node looks for a file once a second. A session that is opened without a password during an outage waits for the catalog before its first statement. |
 | [An analyst can keep every writer from committing](analyst_holds_up_all_writers.md) |  |
 | [One analyst can take every connection, and keep the administrator out](analyst_locks_administrator_out.md) | Analysts have three places fewer. |
 | [An analyst's capture takes the place of a table in an administrator's statement](analyst_shadows_a_table.md) | `42501` in other schemas, and a hidden name has to be written with its schema. |
+| [An analyst with no privilege makes everybody's calls of a function fail, by giving a capture in `public` the function's signature as its name](analysts_capture_hides_a_function.md) | A new table, view, capture or scenario of such a name gets `42939`. Those that exist stay. |
 | [An analyst's capture in `public` makes another user's bare table name fail](analysts_capture_makes_a_bare_name_fail.md) | To read an analyst's capture that has a table's name, write its schema. A name that only several analysts' captures have still gets `42P09`. |
+| [While the table of a function's body is absent, an analyst's capture of that name decides what a view shows](analysts_capture_stands_in_for_a_functions_table.md) | 0.6 did not record a function's captures. One of its functions whose body is a string, and reads the capture of an analyst who is not its owner, has to be made again. |
 | [One analyst's captures filled the disks, whatever her quota](analysts_captures_fill_the_disk.md) | `53400` past that share. Each capture of an analyst's lists the names and asks the nodes for their room, twice. |
 | [An analyst's `DROP` could hold up every writer](analysts_commit_reserves_all_names.md) | Beside a steady stream of writes, such a `DROP` of an analyst's can fail with `40001`. |
 | [An analyst could turn others' statements away from a table with a long name](analysts_long_name_turns_anothers_statement.md) | A view that an earlier version stored with such an alias, of over 63 bytes, has to be made again, and so has such a capture before it is refreshed. A capture that already has a whole long name or column keeps it until it is dropped. |
@@ -764,6 +953,9 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A table can be read, altered or dropped without its name reaching the audit log](audit_line_does_not_name_the_table.md) |  |
 | [The audit line of a `BACKUP` lists no relations](backup_is_logged_without_relations.md) | The line is as long as the list of all names. |
 | [The error of a broken view gives its whole text to a user who has no privilege on it](broken_view_tells_anybody_its_text.md) |  |
+| [A capture is not `stale` when the function that bounds a line's values has changed](capture_is_not_stale_when_a_function_narrows_its_values.md) | A schedule stops for such a change, as for any other of a function. |
+| [A catalog's bearer token, which is all that it takes to sign in, follows a redirect to another path of the host, as behind a shared gateway](catalogs_redirect_passes_the_bearer_token_on.md) | A listed catalog that redirects must be named by the address that it leads to. |
+| [A listed SigV4 catalog that redirects has the node's AWS session token sent to a host that the credentials file does not list](catalogs_redirect_passes_the_session_token_on.md) | A listed catalog that redirects must be named by the address that it leads to. |
 | [A `CHECK` told a grantee a column that `ALLOW` does not name](check_tells_a_grantee_a_hidden_column.md) | A grantee's `INSERT` under a unique key needs a `BY` that names the key, and her `UPDATE` under a `CHECK` a line for each of its columns. |
 | [A clone passes its maker's `capture_budget`](clone_passes_the_capture_budget.md) |  |
 | [Under `ALLOW (ALL)`, more forms of a hidden id let a grantee read one customer's fee](coarse_or_second_key_still_singles_out_a_customer.md) | A capture that is granted without its tables needs a line for each change. |
@@ -775,6 +967,9 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A demoted administrator could still make herself another account](demoted_administrator_creates_a_user.md) | One more read of the catalog for such a change, unless `whatif` makes it. |
 | [A demoted administrator's open cursor goes on giving rows](demoted_administrators_cursor_goes_on.md) | A query of any administrator but `whatif` looks its user up twice a second, and so needs the catalog as an analyst's does. |
 | [An administrator who was demoted during her commit still dropped a table](demotion_lands_between_check_and_swap.md) | One more condition in a swap. Any change to a user has her commits decided again. |
+| [`DESCRIBE CAPTURE` shows a grantee the bodies of a line's function and of its overloads](describe_capture_shows_a_forbidden_overload.md) |  |
+| [A user without EXECUTE gets a function's result in the error of preparing `SELECT salt()::integer`, as any driver does before it runs a statement](describing_computes_a_forbidden_function.md) | `42501` comes when the statement is described. PostgreSQL gives it when the statement is run. |
+| [After a revocation, an open connection still computes a function by describing a call](describing_computes_a_function_after_its_role_is_revoked.md) | None to speak of. |
 | [A `REVOKE` stops neither an open cursor nor an uncommitted write, if the table is dropped afterwards](drop_undoes_a_revoke_for_cursors_and_commits.md) | Work on a dropped table gets `42501` if its node had no lease at the drop, or has heard of 4 MiB of drops since. |
 | [An analyst filled the disk with captures that she had dropped](dropped_captures_fill_the_disk.md) | On a disk that is nearly full, a capture can [wait for a few seconds](capture_is_refused_just_after_a_drop.md) after another was dropped. Each capture of an analyst's reads the manifests that are superseded. |
 | [A user who had been dropped came back after a voter had stalled](dropped_user_comes_back.md) | One more transaction for each change of a user. |
@@ -783,7 +978,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`ALLOW (SCENARIO name)` lifted a parameter's limit for a value that fails](failing_setting_lifts_a_parameters_limit.md) |  |
 | [A user without the table reads a chosen customer's total, if his id is a float, has a scale, or orders a window](float_key_or_window_order_singles_out_a_customer.md) | Under `ALL`, such a user can no longer set a fee that is carried along in a hidden `GROUP BY`, until the owner adds a line that names it. |
 | [A foreign key told a reader the keys in a table that she may not read](foreign_key_tells_a_hidden_tables_keys.md) | To suppose that a parent's rows go takes `SELECT` on its children, or a line of `ALLOW` that names their key. |
+| [After a REVOKE on a parent, a capture's owner still learns which keys it has, from 23503, if her capture also reads that table](foreign_key_tells_a_revoked_parents_keys.md) | A grantee's scenario that sets a foreign key is refused too, while the capture's owner may not read the parent. |
+| [After a REVOKE, a user still reads every column of the table, through a function and a view of her own beside a view that she was granted](function_over_a_view_outlives_a_revoke.md) | One more parse of a statement to which something is lent. |
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |
+| [A grantee reads any one salary, if the capture looks it up with `->>` in a `jsonb_object_agg` of the hidden table](grantee_picks_a_hidden_row_by_a_lookup.md) | Under `ALL`, a grantee can no longer set a column that meets a hidden table's in a function such as `greatest`. A line that names the column allows it. |
 | [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
 | [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | Such a `DECLARE` writes lists. A cursor that reads only earlier files now needs a manifest too. |
 | [A grantee may set an id that is compared with its minimum without `=`](id_compared_without_an_equals_sign_singles_out_a_customer.md) |  |
@@ -802,6 +1000,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [The audit line of a statement with many relations is longer than journald takes](long_audit_line_is_split_by_journald.md) | A search for a relation has to look at `names` too. |
 | [With a slow reader `unread.log` grows without bound, and the next process drops its unread lines](long_backlog_loses_its_unread_audit_lines.md) |  |
 | [Once a table has a thousand captures, no `REVOKE` on it can commit](many_captures_block_a_revoke.md) | A table can have some 900 captures, or 550 with the longest names. |
+| [A user reads a view on which she has no privilege, by naming it in a scenario of her own](named_scenario_reads_a_view_without_a_grant.md) | A scenario's user needs `SELECT` on its views, as the manual always said. |
 | [A new user with a dropped user's name can drop that user's captures](new_user_owns_a_dropped_users_captures.md) |  |
 | [Whoever signed in next on a tab saw the last user's drafts, and her new password](next_user_of_a_tab_sees_the_last_ones_work.md) |  |
 | [Values that version 0.2 quoted in a failure stayed in a lone node's `catalog.redb` after `PURGE`](old_failure_texts_stay_in_the_lone_catalog.md) | That purge makes a few more syncs, during which the catalog waits, and needs room for a second copy of it. |
@@ -811,9 +1010,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A `PURGE` whose node dies is never finished if the controller's disk is full](orphaned_purge_gives_up_for_one_full_disk.md) | Those takeovers count towards the eight after which a purge that kills its nodes is given up. |
 | [A purge whose node has died is given up if the disks are nearly full](orphaned_purge_gives_up_on_a_nearly_full_disk.md) | A capture that will never fit stays pending until it is dropped. Its tries take at most a quarter of the time. |
 | [A `PURGE` whose node died stayed half done while the controller was of an earlier version](orphaned_purge_waits_for_an_old_controller.md) | A new topic of broadcast, which earlier versions decline. While a purge waits, each node asks every other once in 5 s. |
+| [A reader of a view lifts its filter on `to_jsonb(s)`, by having a column named `s` in the query around it](outer_column_replaces_a_views_whole_row.md) | 15 bytes for each view that is written out. The first refresh of an older capture that has views and `WHY NOT` is a full one. |
 | [A user who is shut out of a schema can still drop her tables there, or move them out](owner_needs_no_usage_of_the_schema.md) |  |
 | [The peer port had no bound on sockets that had not shaken hands](peer_port_takes_any_number_of_sockets.md) |  |
 | [In a query on `pg_catalog`, a bound parameter can break out of its string](pg_catalog_parameter_is_injected.md) |  |
+| [PURGE puts a column that was added later into a capture's to_jsonb(a)](purge_adds_a_later_column_to_a_captured_row.md) | One more binding of the query, if one of its tables has other columns than were pinned. |
 | [A `PURGE` whose node paused could commit after another node had given it up](purge_commits_after_it_was_given_up.md) | The write of such a purge is lost with its node's lease, like any other, and the statement begins again or fails. |
 | [A `PURGE` stayed half done if its node stopped](purge_in_doubt_dies_with_its_node.md) | A write's note has a new optional field. A purge makes one more transaction of the catalog, or three if its tables have no captures. A purge that was committed is finished even if its user has since been demoted. So is one that was cancelled while the catalog was out of reach, though its `WI004` does not say so. |
 | [A `PURGE` that gets `40003` can stay half done](purge_in_doubt_stays_half_done.md) | Two more transactions of the catalog for each capture of a purged table. A capture can be refreshed after the statement has ended. |
@@ -827,15 +1028,18 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [Rows that were rolled back outlive a `PURGE` if they were written with a temporary table that remains](purge_misses_rolled_back_rows_beside_a_temporary_table.md) | The copying, for at most a fifth of a session's time, and the room for a second copy meanwhile. A session that never pauses, or keeps a cursor on a temporary table, is not swept. |
 | [A `PURGE` of a lake stored a deleted row's value again, as a bound](purge_of_a_lake_stores_the_erased_value_again.md) | A capture opens each such file, and is planned without its columns' ranges. |
 | [`PURGE` succeeded and left the erased rows, while another table had lost a list](purge_overlooks_a_lost_list.md) |  |
+| [After the upgrade, PURGE runs a doubted capture's unsealed text over today's rows, and lifts the doubt](purge_reads_new_rows_through_an_old_captures_unsealed_view.md) | Until that refresh, `PURGE` of its tables gives `WI004`. |
 | [`PURGE` fills a dropped user's capture with today's rows, for whomever she had granted it to](purge_refreshes_a_dropped_users_capture.md) | Such a capture needs `REASSIGN OWNED BY pg_dropped` to keep its grants through a purge. |
 | [A damaged copy kept purged rows on the disk for ever](purge_skips_quarantine.md) |  |
 | [`PURGE` succeeded and erased nothing while another table's manifest was lost](purge_succeeds_beside_a_lost_manifest.md) | No purge succeeds until what is unreadable has been restored or dropped. |
 | [A `PURGE` that the controller takes over just as its disk stalls is not finished](purge_taken_over_as_the_disk_stalls_is_not_finished.md) |  |
 | [While one node repaired its disk, no node removed purged or dropped files](purge_waits_for_a_repair.md) |  |
+| [After a REVOKE on a view, its former reader still gets its rows, by asking a question over a temporary view of hers that reads it](question_reads_a_revoked_inner_view.md) |  |
 | [Under `ALLOW (ALL)`, a grantee may still set an id that orders rows, and so read one customer's values](rank_beside_a_groups_key_singles_out_a_customer.md) | Under `ALL`, a user without the table can no longer set a column that ranks rows and is shown only as a `min` or `max` beside other values, nor one whose difference from another row's is only tested. A line that names the column allows both. |
 | [Under `ALLOW (ALL)`, a window that reads only its order lets a grantee read single rows](rank_by_id_times_the_fee_singles_out_a_customer.md) | Under `ALL`, a user without the table cannot insert beneath a `LIMIT`, nor set a column that only orders, until the owner adds a line for it. |
 | [A reader's copy of a shuffle's file stays for up to a minute](readers_copy_of_a_shuffle_stays_a_minute.md) |  |
 | [A recovery keeps purged rows on the disks, if a transaction still held them when the power failed](recovery_keeps_the_rows_of_an_earlier_purge.md) |  |
+| [REFRESH CAPTURE gives a user the new definition of a function whose right she has lost](refresh_takes_a_revoked_definition.md) | An administrator's `REFRESH` fails where the owner has lost a view or a function. `PURGE` and schedules take no new definition, and need no such right. |
 | [A `PURGE` that fails with an ordinary error has taken effect in part](refused_purge_takes_effect.md) | A new code, and a new column. |
 | [A write that S3 refused showed the node's session token](refused_write_to_s3_shows_the_nodes_token.md) |  |
 | [A capture that is made beside a `PURGE` and a reload has the erased rows](reload_lets_a_capture_bring_back_purged_rows.md) | After a plain `DROP TABLE` such a statement gets `42P01`, where it used to commit a capture without its table. |
@@ -852,11 +1056,13 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`REVOKE` stops neither a cursor nor an open write that reads a table through `sources()`](revoke_misses_cursors_and_commits_on_sources.md) | A member of `pg_read_all_data` has the table looked up, as other analysts have. |
 | [An analyst whose `SELECT` was revoked reads the table again once it is dropped, if she has a transaction open](revoked_owner_reads_a_dropped_table.md) | One more look-up for an analyst's rerun. |
 | [An analyst whose `SELECT` was revoked reads the table, if it is dropped while a lone statement of hers runs](revoked_owner_reads_a_table_dropped_during_her_statement.md) | One more look-up for an analyst's rerun. |
+| [A reader of a filtered view sees the rows that it hides, by a scenario on the table that the filter's function reads](scenario_on_a_functions_table_opens_a_view.md) | Such a scenario takes the asker's own rights on what the view reads, as it always did with a subquery. |
 | [With `--etcd`, the nodes of a second cluster, with other credentials, joined the first](second_cluster_on_one_etcd_joins_the_first.md) |  |
 | [A second recovery kept purged rows on the disks, if a node had missed both](second_recovery_keeps_purged_rows.md) |  |
 | [One analyst's query spilled until the disk was full](spills_fill_the_disk.md) | A query that would spill more than half of the free room is refused, an administrator's too. |
 | [While one node's disk is stalled, purged rows stay on the disks of all the others](stalled_disk_keeps_purged_rows_on_all_other_disks.md) | Each pass copies the list of writes and of superseded manifests. |
 | [A stranger takes 500 MiB of a node with HTTP headers that never end](strangers_http_headers_take_memory.md) | Longer headers get 431. |
+| [A user who may read only the view `staff` reads the column that it hides, through a string in a temporary view of her own](string_in_a_view_becomes_sql.md) | A text in which a literal gets a tag is tokenized once more. |
 | [An analyst's temporary table fills the disks, whatever their quotas](temporary_table_fills_the_disk.md) | Past 16 MiB, each file of an analyst's asks the nodes for their room. |
 | [Two `GRANT`s of roles at once both succeed, and make a cycle](two_grants_make_a_cycle_of_roles.md) |  |
 | [A purge without its client gives up if others hold the memory for ten seconds](unattended_purge_gives_up_while_others_hold_the_memory.md) |  |
@@ -887,6 +1093,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A clock that runs ahead for a few seconds stops `REFRESH EVERY` for as long as it was ahead](clock_jump_stops_a_schedule.md) | Until it is refreshed, such a capture's `behind` is that distance. |
 | [A node that was cloned from another's disk votes as that one](cloned_disk_votes_as_its_original.md) |  |
 | [`cluster up` could fail, since the workbench's port had been taken](cluster_up_loses_the_workbenchs_port.md) |  |
+| [`cluster up --nodes 1` on an emptied node prints "1 nodes serve" and exits with 0, though the node refuses every client](cluster_up_says_that_an_emptied_node_serves.md) |  |
 | [A `COMMIT` outlasted its timeout while too few voters were up](commit_outlasts_its_timeout_while_voters_are_short.md) |  |
 | [The counters to alert on were missing from `/metrics` until they first grew](counters_are_absent_until_they_grow.md) |  |
 | [A node that was cut off logged that the catalog does not start](cut_off_node_says_the_catalog_does_not_start.md) |  |
@@ -1005,6 +1212,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`trace()` joined all the snapshots that a view filters out](trace_joins_all_snapshots_that_a_view_filters_out.md) | If the condition reads a value of each side that differs from day to day, those still multiply. |
 | [After a restart of all nodes, two that are short of disk keep the catalog down](two_short_disks_keep_the_catalog_down.md) |  |
 | [One failed read of `voter/membership` on every node keeps a cluster down, without a word](unread_membership_keeps_a_cluster_from_starting.md) |  |
+| [Clients that stop reading the rows of their committed RETURNING hold a node's memory for good, and other statements get no answer, or 53200](unread_returning_keeps_other_statements_out.md) | A cancel or a timeout that comes during the commit of a write with a long reply now ends that reply with `40003`. |
 | [A version that a transaction held and had yet to read was neither repaired nor counted](unread_version_is_not_repaired.md) | A node reads manifests that its transactions may never need. While it holds one that is lost, each pass and audit takes a second longer. |
 | [A manifest whose copies gave read errors was called lost](unreadable_manifest_is_called_lost.md) | A new request. An older node refuses it, so nothing is called lost until all are upgraded. A manifest whose last file can never be read again stops listings and `DROP`, on a lone node too, until an operator deletes that file. |
 | [A limping node's `UPDATE` holds up that table's writes on all nodes](update_on_a_limping_node_holds_up_its_table.md) | The limping node's own update of a busy table took 138 s. |
@@ -1029,9 +1237,12 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 |---|---|
 | [An accepted capture that allows `INSERT` refused a change of fees](accepted_capture_with_an_insert_line_refuses_an_update.md) |  |
 | [`pg_stat_activity` shows a statement without its comments](activity_drops_a_leading_comment.md) |  |
+| [ADBC cannot run a write with RETURNING: 0A000](adbc_cannot_read_returning.md) |  |
 | [After `ADD COLUMN`, a `*` under a sort or a window was refused](add_column_stops_a_star_under_a_sort_or_window.md) |  |
 | [After `ADD COLUMN`, an `INSERT` of a union of `*`s was refused](add_column_stops_an_insert_of_a_union_of_stars.md) |  |
 | [After `ADD COLUMN`, an axis was refused beside a named scenario](add_column_stops_sweeps_beside_a_named_scenario.md) |  |
+| [A function whose body is `SELECT sum(k) FROM t`, for its parameter k, gets 0A000 when it is called with a column](aggregate_of_a_parameter_is_taken_for_an_outer_one.md) |  |
+| [An analyst cannot ALLOW a named scenario that calls a function](allow_of_a_scenario_asks_for_usage_on_a_function.md) |  |
 | [`ALTER CAPTURE … ALLOW (SCENARIO s)` was refused after a rename](allow_scenario_is_refused_after_a_rename.md) |  |
 | [`ALLOW (SCENARIO name)` does not admit that very scenario, if it sets a parameter outside the declared values](allow_scenario_leaves_out_its_parameter.md) |  |
 | [An analyst's sweep got `42P01` for a table that it only changes, if its axis had a question](analyst_loses_a_table_beside_a_question_in_an_axis.md) |  |
@@ -1044,6 +1255,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A bucket in a second region cannot be used](bucket_in_a_second_region_cannot_be_used.md) | One refused request for each such bucket and node. |
 | [A bucket with Object Lock takes no backup](bucket_with_object_lock_takes_no_backup.md) | A `PUT` that gets 400 for another reason is sent twice. |
 | [On a node with little memory, a lone statement could be refused for what caches held](caches_do_not_give_way.md) |  |
+| [A user who may call fee(integer) gets 42501, since she may not call fee(text)](call_needs_rights_on_other_overloads.md) | An overload that is allowed and not called still counts as used, so revoking it ends a statement that is running. |
 | [A capture's plan doubled with each `coalesce`](capture_doubles_with_each_coalesce.md) | Past that size its operands are kept in the terms' keys. |
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
 | [An analyst's capture was refused just after she had dropped or replaced others](capture_is_refused_just_after_a_drop.md) | Where an open transaction keeps them, the refusal comes after the work and those 8 s. |
@@ -1063,6 +1275,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`HAVING n > 0` did not spare `sum(x / n)` its error, if `n` was a plain `numeric`](condition_on_a_numeric_key_spares_no_row.md) | `HAVING min(n) > 0` of the key `n` spares the error too, where PostgreSQL raises it. |
 | [A materialised query failed on an unread column, though a contradiction inside an OR leaves it unread](contradiction_inside_an_or_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises no error, as in 0.2.2. |
 | [A materialised query failed on an unread column, though a contradiction with `NOT` leaves it unread](contradiction_with_denials_fails_on_an_unread_column.md) | Under such a condition that is no contradiction, an unread column raises its error only if some row passes. |
+| [Under SERIALIZABLE, every COPY … FROM by itself gets XX000 after all its rows were read, if the search path has a schema other than public](copy_under_serializable_fails_with_an_internal_error.md) | After more than eight look-ups it lets go of nothing. |
 | [A grantee may not scale a fee whose median stands beside a `count(DISTINCT id)`](count_distinct_beside_a_median_takes_the_fee_away.md) |  |
 | [On small nodes under far too many scenarios, a few were refused for memory and not delayed](crowded_scenarios_are_still_refused.md) | Under such a load a query may [wait for minutes with no reply](crowded_query_goes_a_minute_without_a_reply.md), where it was refused within one. The operators' pool and the budget for rows in transit can be overdrawn by that one statement, so the node's own limit is reached more often. |
 | [Sweeps in `FROM` that each fit alone got `53200`](crowded_statement_in_from_is_refused.md) | Its finished points are computed again. A sweep that has sent rows to its client can still be refused. |
@@ -1076,11 +1289,13 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A dbt model with a unique index could not be built](dbt_model_with_a_unique_index_fails.md) | That of [the constraint](../constraints.md). |
 | [Once its tables were dropped, a capture refused declared scenarios with a subquery, and all under count_changes](declared_scenario_fails_once_its_table_is_dropped.md) |  |
 | [Constraints made declared scenarios need the capture's dropped table](declared_scenario_needs_the_dropped_table.md) | A copy of those columns. Where they are long the capture borrows the table's files, which then outlast a `DROP TABLE`. `EXPLAIN CREATE CAPTURE` does not count the copy. |
+| [An `INSERT` failed on a default that it did not use](default_that_is_not_used_fails_an_insert.md) |  |
 | [A Delta table cannot be read once its partition column has been widened](delta_is_refused_after_a_partition_column_is_widened.md) |  |
 | [A query of a local Delta table fails now and then while its writer commits: a log file is said to have changed](delta_read_fails_beside_a_commit.md) | One more listing before an error. |
 | [A Delta table that was written from a frame with a pandas period cannot be read](delta_with_a_pandas_period_is_unreadable.md) |  |
 | [A `DISTINCT` aggregate of long values was refused for memory, and did not spill](distinct_of_long_values_does_not_spill.md) | The work for a wave that did not fit is lost. A query of which even one shard's rows do not fit is refused later than it was, and may have sent rows by then. One that cannot spill also gets further, and is stopped by the node's limit: a window over long values took 234 of 256 MiB, where it had taken 191, and 513 of 512. The node survived. |
 | [`variance(DISTINCT x)` was refused](distinct_variance_is_refused.md) |  |
+| [`DROP COLUMN … CASCADE` gets 2BP01 if a function's body reads the column, and calls the function a view](drop_column_cascade_is_refused_for_a_function.md) |  |
 | [Dropping an unread column stops the schedule and the purge of a capture over a view](drop_of_an_unread_column_stops_schedule_and_purge_over_a_view.md) |  |
 | [`DROP ROLE a, b` is a syntax error](drop_role_takes_no_list.md) |  |
 | [A capture of version 0.2 or 0.2.1 with a subquery in a select list of FROM was refused once its tables were gone](eager_capture_of_0_2_1_is_refused.md) | One more binding of a capture whose plan differs. From its terms, a scenario may fail on a row that the outer condition drops, as it did before. Of 148 random captures of 0.2.1 with such subqueries, 72 were in doubt, and 4 still are. Those have an `IN` or `EXISTS` behind a `CASE`. That doubt is needless, and a regression that remains: such a capture is rerun until it is refreshed, and gets `WI001` once its tables are gone. Its script would need the old program. |
@@ -1113,11 +1328,16 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
 | [`INFER` refuses a NaN or an infinity if another file has the column as integers](infer_refuses_a_nan_beside_a_file_of_integers.md) | An external table has a `numeric` there, since later files may have larger integers, and fails on a NaN. It was refused altogether before. |
 | [`INFER` refuses a NaN beside a file of `bigint`s whose range is unknown](infer_refuses_a_nan_beside_a_file_of_no_integers.md) | `INFER` reads the `bigint` columns of a file without statistics twice. |
+| [In a session that is not in UTC, COPY … INFER refuses every Parquet file with an INT96 timestamp, as Spark, Hive and Impala write. 0.6 loads it](infer_refuses_sparks_timestamps_outside_utc.md) |  |
+| [COPY … INFER refuses sound files in which some text has a word such as "Total" or "sum", and any column of numbers happens to fit. 0.6 loads them](infer_takes_a_plan_called_total_for_a_total.md) |  |
+| [A load with INFER and NEW_FILES of headerless files in folders such as month=3 works once](infer_without_a_header_cannot_be_repeated_over_folders.md) |  |
 | [`IS TRUE` around a comparison took its amount from a grantee](is_true_takes_an_amount_from_a_grantee.md) |  |
 | [JDBC could list neither foreign keys nor types](jdbc_cannot_list_keys_or_types.md) |  |
 | [After its columns had changed, a JDBC connection's `SELECT *` failed for ever](jdbc_never_prepares_again.md) |  |
 | [A join whose smaller side had few rows but many bytes got `53200`](join_with_a_copied_side_does_not_spill.md) | The first attempt is wasted. |
+| [A JSON file of 2 MB, whose events each have two of 600 keys, cannot be loaded on a node of 512 MiB: 53200](json_of_many_sparse_keys_runs_out_of_memory.md) | Wide tables are loaded from JSON in smaller batches. |
 | [Under several grouping sets, a key that is an `AND` got `42803` inside a wider one](key_inside_a_wider_and_is_not_found.md) | Such a query is still not answered. |
+| [A scenario that takes its new key from the parent table gets 23503, "is not present in table", if that row is younger than the capture](key_that_a_subquery_finds_in_the_parent_is_said_to_be_missing.md) |  |
 | [A group key that is an `AND` or an `OR` was not found](key_that_is_an_and_is_not_found.md) | `x AND a AND b` is answered too, which PostgreSQL refuses. With `WHY NOT`, such a `HAVING` gets `0A000`. |
 | [After a lake's column is renamed and `REFRESH COLUMNS` is run, a capture's schedule stops for good](lake_capture_does_not_follow_a_renamed_column.md) |  |
 | [A backup of over a thousand names could not be restored on an operator's own etcd](large_backup_cannot_be_restored_on_an_own_etcd.md) |  |
@@ -1146,6 +1366,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [No capture could be made while `pg_temp` was first in the search path](no_capture_while_pg_temp_is_first.md) |  |
 | [An older capture that is in doubt cannot be read once its tables are dropped](older_capture_in_doubt_is_lost_with_its_tables.md) | An accepted capture may give a number in place of an error. |
 | [ON CONFLICT after a bare select list is a syntax error](on_conflict_after_a_select_without_from_is_a_syntax_error.md) |  |
+| [ON_ERROR ignore fails the whole load for one NaN, inf or 'infinity', though it is there to leave out "each row with a value that its column cannot hold"](on_error_ignore_fails_on_nan_and_infinity.md) |  |
 | [One `REFRESH` of many captures takes a table past its bound on captures](one_refresh_passes_the_bound_on_a_tables_captures.md) |  |
 | [A subquery failed though a one-time test that is written after it is false](one_time_test_comes_after_a_subquery.md) |  |
 | [A one-time test failed in a branch or a side of a join that PostgreSQL rules out while it plans](one_time_test_fails_in_a_part_that_is_ruled_out.md) | Where PostgreSQL does make the test beside such conditions, it raises its error here only if some row asks for it, as in version 0.2.2. |
@@ -1158,12 +1379,14 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`SET $p` was refused before a statement whose question reads no capture with `$p`](parameter_is_refused_before_a_statements_question.md) |  |
 | [The parameters of `CREATE CAPTURE` were described as text](parameter_of_a_new_capture_is_described_as_text.md) |  |
 | [Parquet with a dictionary of decimals or booleans was refused](parquet_dictionaries_are_refused.md) |  |
+| [A Parquet file of 220 kB, with 16,000 structs of 400 flags, cannot be loaded or queried on a node of 512 MiB: 53200](parquet_of_repeated_nested_values_runs_out_of_memory.md) | The pages of lists, and the dictionaries of texts, are unpacked twice. |
 | [The Parquet file that `COPY … TO 'x.parquet.gz'` writes cannot be loaded](parquet_that_is_named_gz_cannot_be_read_back.md) |  |
 | [Beside a table, `pg_class` is said not to exist](pg_class_beside_a_table_does_not_exist.md) |  |
 | [A plain load from files conflicted with a `TRUNCATE`](plain_load_conflicts_with_a_truncate.md) | A stored byte for each file. |
 | [Two plain `COPY`s of one file conflict, if `NEW_FILES` has ever taken a file of that name](plain_loads_conflict_over_a_file_that_once_was_new.md) |  |
 | [A prepared query on `pg_catalog` failed if it had an alias of over 63 bytes](prepared_long_alias_on_pg_catalog_fails.md) |  |
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
+| [After a role is granted, an open connection is still refused the description of the role's view](prepared_statement_is_refused_a_view_after_its_role_is_granted.md) | One look-up of the user for each description, usually without I/O. |
 | [`has_table_privilege('public', …)` got `42704`](privilege_functions_do_not_know_public.md) |  |
 | [psql's `\password` always failed](psql_password_is_refused.md) |  |
 | [`PURGE` still stops at a dropped column that only a `*` took, after an earlier change of columns](purge_still_stops_at_a_column_that_only_a_star_took.md) |  |
@@ -1192,6 +1415,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A rerun of long rows did not shrink its waves](rerun_of_long_rows_does_not_shrink_its_waves.md) | A wave that does not fit is run again. |
 | [Under a scenario that is not declared, `WHY NOT` gives `53400` where only one operator can affect the row](rerun_why_not_gives_up_on_idle_operators.md) | One more run for each operator, in a search by reruns. |
 | [After a restore into another number of shards, a scheduled capture over a view never refreshes itself again, and `PURGE` fails on it](restore_into_other_shards_stops_a_schedule.md) |  |
+| [UPDATE … RETURNING gets 0A000 if a subquery sums floats, though the stored value is a right answer](returning_is_refused_beside_a_sum_of_floats.md) | None: the other tables are read once, and no longer twice. |
+| [RETURNING gets 0A000 beside row_number(), DISTINCT ON or an ordered string_agg, if their table merely has a column of plain numeric](returning_is_refused_beside_an_unread_numeric.md) |  |
 | [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) |  |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
@@ -1245,6 +1470,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [`trace()` fails if its condition reads a value that a filter guards](trace_fails_on_a_value_that_a_filter_guards.md) |  |
 | [Two broken checkpoints stop a Delta table](two_broken_checkpoints_stop_a_delta_table.md) | A log that cannot be read for another reason is tried up to nine times. |
 | [`tstzrange '[…)'` is a syntax error](typed_literal_of_a_range_is_a_syntax_error.md) | None. With a schema before the type, it still has to be written as a cast. |
+| [A granted view is refused beside a scenario, because an overload that it does not call reads the scenario's table](uncalled_overload_stops_a_view_from_lending.md) | A view of 0.6 is still refused so, until it is made again. |
 | [A capture that an older version made without a fence was refused once its tables were gone](unfenced_capture_is_refused.md) | While its tables are there, its scenarios are rerun until it is refreshed. From its terms, a scenario may fail on a row that the join drops, as it did before. |
 | [A capture of version 0.2 with an IN behind a guard was refused once its tables were gone](unguarded_capture_of_0_2_is_refused.md) | From its terms, a scenario may fail on a row that the guard turns away, as it did in 0.2. |
 | [A constant failed in a filtered aggregate that PostgreSQL drops](unneeded_aggregate_fails_on_a_constant.md) | Each aggregate's argument is folded once more while it is bound. |
@@ -1270,6 +1496,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1201 are mended
 | [A view with a column called `scenario` was refused after a reload](view_with_the_word_scenario_is_refused.md) | None. [It still does not look into the scenario](view_is_refused_for_a_table_that_its_scenario_leaves.md). |
 | [`what_if()` refused to set a parameter of a capture that its statements read](what_if_refuses_a_parameter_of_a_capture_that_it_reads.md) |  |
 | [WHY NOT gave 53400 where only one of many operators could affect the row](why_not_gives_up_on_a_question_that_can_fail.md) |  |
+| [Where a filter guards a cast, WHY NOT does not tell that a customer is missing because she has no usage](why_not_hides_a_missing_partner_behind_a_guarded_cast.md) | Up to eight narrow queries for such a `no_source`. |
 | [With WHY NOT in ALLOW, a query that runs could not be captured](why_not_makes_the_capture_fail.md) | Such a capture needs its pinned versions for `WHY NOT`. |
 | [`WHY NOT` is refused for a capture that calls `age()` with one argument, even about a row that is present](why_not_refuses_a_query_with_age.md) |  |
 | [WHY NOT under a scenario that is not declared got WI001, though the same WHAT IF was rerun](why_not_refuses_undeclared_scenarios.md) | Each set of operators that such a search tries is a rerun. |

@@ -42,6 +42,7 @@ impl Change {
 
 /// An `UPDATE`, a `DELETE` or an `INSERT`, checked.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a statement has few of them")]
 pub enum BoundChange {
     Plain(Change),
     Joined(JoinedChange),
@@ -73,6 +74,7 @@ pub struct Returned {
 }
 
 /// A statement whose rows are to be stored, checked.
+#[allow(clippy::large_enum_variant, reason = "a statement has few of them")]
 pub enum BoundWrite {
     Insert {
         proposed: BoundChange,

@@ -68,7 +68,7 @@ impl OwnTables {
     }
 
     /// What the capture's query takes from its pinned columns. They have the types of today, and one that is lost counts as a text.
-    fn report(&self, origin: &Origin) -> Result<Report> {
+    pub fn report(&self, origin: &Origin) -> Result<Report> {
         let as_pinned = |pinned: &PinnedTable| {
             let now = &self.scope.stored[&pinned.name].entry.table;
             let column = |(name, _): (&str, Id)| {

@@ -110,6 +110,7 @@ fn check_classes_still_matter(origin: &Origin, create: &CreateCapture) -> Result
 /// The query that the capture has, and today's rows of the same tables under the names that it has for them.
 async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> {
     let tables = OwnTables::of(&call.transaction, origin).await?;
+    check_has_its_seals(origin, || tables.report(origin))?;
     check_views_still_fit(call, origin, &tables.scope).await?;
     let create = CreateCapture::parse(&tables.narrowed(&origin.over_tables)?)?;
     // Only the binder can tell whether the result needs a lost column. One that the text names is the likeliest.
@@ -119,6 +120,15 @@ async fn by_ids(call: &Call, origin: &Origin) -> Result<(CreateCapture, Scope)> 
         Some((table, column)) => Err(dropped(format!("column \"{column}\" of \"{table}\""))),
         None => Ok((create, tables.scope)),
     }
+}
+
+/// A text of 0.6 has no seals, so an outer column may stand in for a view's row. To bind it again would lift the doubt and keep the mistake.
+fn check_has_its_seals(origin: &Origin, report: impl FnOnce() -> Result<language::Report>) -> Result<()> {
+    if origin.doubt.is_some() && origin.over_tables != origin.definition && report().is_ok_and(|it| it.has_hidden_row) {
+        let message = "an earlier version may have misread its views, which only REFRESH CAPTURE reads anew";
+        return Err(Error::new(Code::new(b"55000"), message));
+    }
+    Ok(())
 }
 
 /// To convert a column's values, the views over it are made again, and may make up for that. Their old queries would not.
@@ -152,6 +162,8 @@ async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> 
 /// `ALTER CAPTURE … ALLOW`, with its lines as the user gave them.
 pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<()> {
     let (old, origin) = own_capture(call, scope, &alter.name)?;
+    let pinned = &Capture::named(scope, &alter.name)?.1.declaration.tables;
+    check_has_its_seals(origin, || binder_of(origin, pinned).report(&CreateCapture::parse(&origin.over_tables)?))?;
     let written = &alter.lines[..];
     let alter = &AlterCapture { lines: new_lines_written_out(call, origin, written).await?, ..alter.clone() };
     let reads = |table: &Entry| origin.tables.iter().any(|own| own.id == table.id || own.name == table.table.name);
