@@ -41,7 +41,8 @@ fn builder(options: &ClientOptions) -> Result<ClientBuilder, Failure> {
         .no_brotli()
         .no_zstd()
         .no_deflate();
-    let durations: [(Key, fn(ClientBuilder, Duration) -> ClientBuilder); 5] = [
+    type Setter = fn(ClientBuilder, Duration) -> ClientBuilder;
+    let durations: [(Key, Setter); 5] = [
         (Key::Timeout, ClientBuilder::timeout),
         (Key::ConnectTimeout, ClientBuilder::connect_timeout),
         (Key::PoolIdleTimeout, ClientBuilder::pool_idle_timeout),

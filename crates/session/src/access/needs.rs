@@ -118,7 +118,7 @@ impl Check<'_> {
                     let key = match drop.kind {
                         Kind::Schema => schema_entry(&name.text),
                         Kind::Function => self.call.transaction.function_meant(name).await?,
-                        _ => name.text.clone(),
+                        Kind::Table | Kind::Capture | Kind::Scenario | Kind::View => name.text.clone(),
                     };
                     self.own(&key).await.map_err(|error| error.at(name.position))?;
                 }

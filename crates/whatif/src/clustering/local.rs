@@ -197,7 +197,8 @@ async fn await_service(folder: &Path, nodes: &[Node], is_fresh: bool) -> Result<
     for node in nodes {
         // A node that waits for `init` has its port open, to say so.
         let is_in_a_cluster = || cluster::claimed_cluster(&node.data).is_ok_and(|cluster| cluster.is_some());
-        while !cluster::has_retired(&node.data) && !(is_in_a_cluster() && TcpStream::connect(&node.sql).await.is_ok()) {
+        let serves = async || is_in_a_cluster() && TcpStream::connect(&node.sql).await.is_ok();
+        while !cluster::has_retired(&node.data) && !serves().await {
             ensure!(began.elapsed() < START_WITHIN, "the node for {} does not serve:\n{}", node.sql, log_tail(node)?);
             // Its log may ask for a command, which needs the nodes running.
             if began.elapsed() > REPORT_AFTER && !std::mem::replace(&mut has_reported, true) {

@@ -58,9 +58,8 @@ impl<'a> Database<'a> {
                     Some(lender) if lender.suspects.iter().any(|it| it.place == place) => Borrowed::CheckedThere,
                     Some(lender) => lender.lend(id, place).await?,
                     None => {
-                        if !made.contains_key(&found.entry.id) {
-                            let database = self.of_capture(found, what_if, subqueries).boxed().await?;
-                            made.insert(found.entry.id, database);
+                        if let std::collections::btree_map::Entry::Vacant(unmade) = made.entry(found.entry.id) {
+                            unmade.insert(self.of_capture(found, what_if, subqueries).boxed().await?);
                         }
                         made[&found.entry.id].lend(id, place).await?
                     }
