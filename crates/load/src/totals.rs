@@ -4,7 +4,6 @@
 //! an error, wherever it stands. Without, the rows are loaded as PostgreSQL loads them. A last line that only says `Total` or only has a
 //! sum, or that is loaded without `INFER`, gets a notice.
 
-use std::collections::HashSet;
 use std::sync::{Arc, LazyLock};
 
 use dataflow::Batches;
@@ -107,8 +106,12 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 }
 
 fn is_label(word: &str) -> bool {
-    static ALL: LazyLock<HashSet<&str>> = LazyLock::new(|| LABELS.split_whitespace().collect());
-    ALL.contains(word.to_lowercase().as_str())
+    static ALL: LazyLock<Vec<&str>> = LazyLock::new(|| LABELS.split_whitespace().collect());
+    if word.is_ascii() {
+        ALL.iter().any(|label| label.eq_ignore_ascii_case(word))
+    } else {
+        ALL.contains(&word.to_lowercase().as_str())
+    }
 }
 
 fn label_of(text: &str) -> Option<Label> {

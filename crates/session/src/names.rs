@@ -337,7 +337,7 @@ impl<'a> Lookup<'a> {
             self.match_names().await?;
         }
         let table = match traced {
-            Some(table) => ask::source_table(&self.scope, capture, table),
+            Some(table) => ask::captured_table(&self.scope, capture, table),
             None => self.scope.get(Kind::Capture, capture).map(|found| &found.entry.table),
         };
         let table = table.map_err(without_position)?.clone();

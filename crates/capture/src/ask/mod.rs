@@ -214,8 +214,8 @@ pub fn scenario_names(scope: &Scope, names: &BTreeSet<String>, what_if: &WhatIf)
         .collect())
 }
 
-/// The columns of the table whose rows `sources()` gives.
-pub fn source_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Result<&'a Table> {
+/// The table whose rows `sources()` gives, as statements name it now.
+fn source_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Result<&'a Table> {
     let (found, capture) = Capture::named(scope, capture)?;
     if let Some(refusal) = scope.renamed.get(&found.entry.table.name).and_then(|it| it.refusals.get(&table.text)) {
         return Err(refusal.clone());
@@ -235,8 +235,8 @@ pub fn result_shape(scope: &Scope, name: &str) -> Option<ResultShape> {
     Some(ResultShape { order: capture.query().order().to_vec(), declared: capture.declared.clone(), query: None })
 }
 
-/// The same table as the capture knows it.
-fn captured_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Result<&'a Table> {
+/// The table whose rows `sources()` gives, with its columns as they were captured.
+pub fn captured_table<'a>(scope: &'a Scope, capture: &Name, table: &Name) -> Result<&'a Table> {
     let name = &source_table(scope, capture, table)?.name;
     let name = scope.renamed.get(&capture.text).map_or(name, |renamed| &renamed.captured_names[name]);
     Ok(&Capture::named(scope, capture)?.1.declaration.tables[name])

@@ -275,7 +275,11 @@ impl Relation {
 pub(super) fn pad(relations: &mut [Relation], side: &mut Plan, on: &[Expr], builder: &mut PlanBuilder) -> Column {
     let columns = side.columns();
     let witness = on.iter().find_map(|condition| never_null_in(condition, &columns));
-    let witness = witness.unwrap_or_else(|| builder.compute(side, true.into()));
+    let witness = witness.unwrap_or_else(|| {
+        let constant = builder.compute(side, true.into());
+        builder.witnesses.insert(constant);
+        constant
+    });
     // The witness of a join further in is NULL wherever this one pads it too.
     relations.iter_mut().for_each(|relation| _ = relation.presence.get_or_insert(witness));
     witness

@@ -64,6 +64,8 @@ pub struct PlanBuilder {
     pub computed_twice: Columns,
     /// Whether that goes for all columns, since the whole plan is run several times or has its parts in common with others.
     pub is_all_computed_twice: bool,
+    /// The constants that tell whether an outer join has found its side.
+    pub witnesses: Columns,
     /// The sort keys that no `ORDER BY` has asked for.
     pub tie_breakers: Columns,
     /// The keys by which windows take their rows in the order that those inherit.
@@ -162,6 +164,9 @@ impl PlanBuilder {
             if self.tie_breakers.contains(&original) {
                 self.tie_breakers.insert(copied);
             }
+            if self.witnesses.contains(&original) {
+                self.witnesses.insert(copied);
+            }
             if self.computed_twice.contains(&original) {
                 self.computed_twice.insert(copied);
             }
@@ -222,6 +227,7 @@ impl PlanBuilder {
     /// The finished plan, with its constants folded as PostgreSQL's planner would fold them.
     pub fn finished(&mut self, mut plan: Plan, is_captured: bool) -> Result<Plan> {
         self.drop_unused_orders(&mut plan, false);
+        self.drop_unread_witnesses(&mut plan);
         let plan = plan.rewrite(&mut simplify_operator)?;
         pull_up::estimate_constants(&plan, &self.pullable)?;
         let mut plan = pull_up::behind_guards(plan, &self.pullable)?;
@@ -254,6 +260,23 @@ impl PlanBuilder {
         whole.outputs.retain(|mark, _| self.is_materialised(*mark));
         whole.idle_sorts.retain(|_, _| is_captured);
         plan.with_side_checks(&whole, self, is_captured)
+    }
+
+    /// A witness on top of an aggregate would hide that the side is only computed if a row asks for it.
+    fn drop_unread_witnesses(&self, plan: &mut Plan) {
+        if self.witnesses.is_empty() {
+            return;
+        }
+        let mut read = Columns::from_iter(plan.columns());
+        plan.walk(&mut |node| read.extend(node.reads()));
+        plan.walk_mut(&mut |node| {
+            if let Plan::Extend { input, column, .. } = node
+                && self.witnesses.contains(column)
+                && !read.contains(column)
+            {
+                *node = input.take();
+            }
+        });
     }
 
     /// Whether the operator is the top of a part that is computed whole, or may turn out to be.

@@ -34,10 +34,11 @@ impl Decorrelator<'_> {
         if (marks.is_empty() && !has_holder) || !depends(rows, &outer) {
             return Ok(vec![]);
         }
-        let subquery = match matching {
+        let mut subquery = match matching {
             Some(on) => Plan::unit().join(JoinKind::Semi, rows.clone(), on),
             None => rows.clone(),
         };
+        self.builder.drop_unused_orders(&mut subquery, false);
         let chains = subquery.checks_for_an_outer_row(&own, self.builder)?;
         // Once it is computed for all outer rows at once, a part no longer shows how much of it PostgreSQL reads.
         self.builder.unmark(rows, &marks);
