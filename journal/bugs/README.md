@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1334 are mended, 133 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1334 are mended, 134 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -65,6 +65,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [After several failed attempts, or among over 48 nodes, a shuffle can take ten seconds to notice a fault](patient_shuffle_takes_ten_seconds_to_notice_a_fault.md) | faults |
 | [On an idle cluster, a query of 5 ms waits for all its `queue_timeout` while one long statement with the same words runs](quick_statement_waits_for_a_long_one_of_its_shape.md) | faults |
 | [At four times the capacity of 26 nodes, some quotes get no reply within a minute](quotes_go_unanswered_in_the_overloaded_hour.md) | faults |
+| [Among 26 nodes, a read took 2.03 s beside a node that keeps crashing and one whose writes stall](read_passes_two_seconds_beside_a_crash_loop_and_a_stalled_disk.md) | faults |
 | [Reads are refused while something else keeps every disk full, the ballast's room too](reads_stop_while_every_disk_stays_full.md) | faults |
 | [On crowded cores, a refresh can go a minute without a reply while zones are lost](refreshes_go_a_minute_without_a_reply_while_zones_are_lost.md) | faults |
 | [A node that was retired while it was dead boots with the others after a power cut](retired_node_is_made_a_voter_at_a_cold_start.md) | faults |

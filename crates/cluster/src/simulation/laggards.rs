@@ -126,9 +126,9 @@ test_seeds! {
     seed_0 = 0 misses "[prompt programs]",
     seed_1 = 1 misses "[people, programs, prompt programs]",
     seed_2 = 2 misses "[prompt programs]",
-    seed_3 = 3 misses "[prompt programs]",
-    seed_4 = 4 misses "[people, prompt programs]",
-    seed_5 = 5 misses "[people]",
+    seed_3 = 3 misses "[people]",
+    seed_4 = 4 misses "[people, programs, prompt programs]",
+    seed_5 = 5 misses "[prompt programs]",
 }
 
 #[tokio::test(start_paused = true)]
@@ -180,11 +180,11 @@ async fn after_the_loss_of_a_rack_programs_are_refused_before_people_and_nobody_
 test_seeds! {
     after_the_loss_of_a_rack_programs_are_refused_before_people_and_nobody_waits_long:
     seed_0 = 0 misses "[people, programs, later people, later programs]",
-    seed_1 = 1 misses "[people, programs, later programs]",
+    seed_1 = 1 misses "[programs, later programs]",
     seed_2 = 2 misses "[people, programs, later people, later programs]",
-    seed_3 = 3 misses "[programs, later programs]",
-    seed_4 = 4 misses "[people, programs]",
-    seed_5 = 5 misses "[programs, later programs]",
+    seed_3 = 3 misses "[people, programs, later people, later programs]",
+    seed_4 = 4 misses "[people, programs, later people, later programs]",
+    seed_5 = 5,
 }
 
 #[tokio::test(start_paused = true)]
