@@ -118,3 +118,27 @@ The geometric mean of the scenarios was 4.03 ms (3.74–4.28) against 3.65 (3.42
 every run, by 0.3 to 1.2 ms, and three captures took more memory in every run, by 3 to 15%. The captures' times had ranges that met or overlapped.
 
 Clusters, loading and writes were not measured.
+
+## The first fixes of 0.7
+
+9719a4f3 and acc4744c ran in turn on an idle machine of 32 cores, three times each, without a warm-up. The scenarios are Larkspur's and the tariffs' 43, on one core with 2 million rows and seed 7001, and every answer was right.
+The rest is the median of so many requests through psycopg, to one fresh node. Half of the upserted and merged rows exist. Every load is by `INFER` into a new table.
+
+| | 0.6 | acc4744c |
+|---|---|---|
+| Gain over DuckDB, the median | 47.0, 52.7, 49.0 | 48.6, 51.9, 52.3 |
+| … the slowest tenth | 7.8, 7.0, 6.3 | 6.3, 8.5, 7.4 |
+| … the tariffs' median | 28.4, 28.2, 26.7 | 27.5, 29.5, 21.6 |
+| An everyday scenario, ms (2,000) | 0.596, 0.668, 0.650 | 0.621, 0.671, 0.613 |
+| … through a view | 0.711, 0.803, 0.783 | 0.824, 0.813, 0.753 |
+| … as a grantee | 0.732, 0.849, 0.802 | 0.911, 0.861, 0.811 |
+| One row with `RETURNING`, under a key (300) | 8.5, 12.4, 12.3 | 12.8, 13.7, 13.1 |
+| An upsert of 1,000 rows (40) | 34.4, 45.7, 44.9 | 41.3, 47.2, 46.6 |
+| A `MERGE` of 100,000 (7) | 59.1, 70.0, 74.1 | 71.1, 75.0, 79.0 |
+| **A CSV of a million rows (7)** | 693, 845, 699 | **1,507, 1,500, 1,339** |
+| **The same as Parquet (7)** | 396, 446, 402 | **1,080, 1,014, 1,018** |
+| 200,000 rows with lists, as Parquet (7) | 178, 187, 185 | 207, 211, 211 |
+| **`array_agg` over `unnest` of 20,000 arrays (15)** | 90.1, 96.3, 90.7 | **156, 164, 145** |
+
+Nothing was profiled. Both large loads lost about 0.7 s, and share the [search for totals](strays-and-totals.md), which goes row by row on one thread through a file's first 1,048,576 rows. It has since stopped copying each word to compare it, and that was not timed.
+`array_agg` pays for [keeping its list's order](runs-of-rows.md). A grantee's scenario was slower in each pair of runs, by 1 to 24%, though the ranges overlap.

@@ -44,3 +44,16 @@ None of these is a wrong answer. The last two follow the rules for [empty files]
 ## Could go unnoticed
 
 - No test demands that `divide` in `cluster/src/gather/cover.rs` runs. One should read rows through a holder that lacks one of its shards.
+
+## From the testers of 0.6, and of the first fixes of 0.7
+
+Each was seen once or read in the code, by a model. Most ran on an unoptimised program.
+
+- **Could be wrong.** `SELECT NOT (a > 1) … GROUP BY ROLLUP (a > 1)` gives NULL in the total row, where PostgreSQL gave true. `to_jsonb(t) ->> 'rate'` in a scenario is NULL, and no `42703`, if `rate` is newer than the capture.
+  `CREATE TABLE AS` drops the limits of `nullif(array, …)` and `ARRAY(SELECT …)`. `SERIALIZABLE` may miss a lake's changes, and the listings behind `GRANT … ON ALL TABLES`.
+  A Delta commit of several blank lines is passed over. A folder `day=…22:00Z` loads into a `timestamp` as the day before. Under `INFER`, JSON's keys `t` and `T` are one, and a later file's `n` or `0` goes into a `boolean`. pandas' `partition_cols` with a range index gives NULL ids.
+  Captures of 0.6 over a folder with an inner level of a pandas index, or over a Delta table with an empty commit, are not put in doubt.
+- **Could be lost.** After a recovery from a voter that its disk had stopped, whose node lived on, the two sides did not dispute unless the others wrote after the cut. So `--give-up` may never check its files.
+- **Could starve or be refused.** An analyst's refresh took up to 49 s beside inserts on crowded cores, against an administrator's 2.5 s, since only the latter gets a turn. `under_replicated` stayed above 0 for two minutes while starved nodes limped, and repair once logged "no intact copy".
+  One unreadable entry may fail every `BACKUP`. 900,000 blank lines in a CSV of 100 columns, and a Delta table of 95,000 files, get `53200` on 512 MiB. A retiring node once cut off a message without an error code.
+- **Differs from PostgreSQL.** A foreign key's error comes before that of `RETURNING`. `DECLARE` in a pipeline, and `TRUNCATE` under a cursor, are accepted. A whole-row `CHECK` of 0.6 blocks `ALTER … TYPE`.

@@ -228,3 +228,19 @@ A model that wrote none of the changes held them to the repairs above and to 1f5
 | `shards_are_handed_over_amid_the_random_faults` | Yes: it demands some, in three of 30 seeds where four have one. It counts any exchange of the first two holders. Only the authors' run without the paces ties those to levelling. | None. |
 
 Still not made, as [the list of changes](changed-checks.md#the-gates-fault-tests-loosened-and-restored) says: several seeds for the rest of `gates.rs` and for `shedding.rs`, a test in which people gain by the refusal of programs, and `crash` in `GRAVE`.
+
+## From 9719a4f3 to the first fixes of 0.7
+
+Each reader is a model that tested those fixes, and wrote none of them.
+
+| Check | Verdict | Since |
+|---|---|---|
+| `load_inferred.rs` | Stricter, but one assertion could not fail: it compared an error with `"text"` | Replaced |
+| `shapes.slt` with `migration_from_0_5.rs`; `scripts/list-bugs` | As strict; stricter | |
+| `golden.rs` | A mistyped `GOLDEN` ran nothing, and passed | It fails |
+| The scripts that moved to `bugs/mended/clusters` | Unchanged, but **CI is weaker without them** | [`make long`](faults-on-32-cores.md) |
+| The tests that took the place of `unread_returning…` and of the sums of floats on three nodes | Weaker | Two scripts are back |
+| The two scripts about `MERGE` in lots | Narrower as one test | |
+| `returning_shows_a_value…`, and the test of several partners | Stricter | |
+| `retyped_column_keeps_its_checks_meaning.slt`, now a comparison with PostgreSQL | As strict, but for one step from `char(3)` to `char(5)` | |
+| The tests of seals, in the place of 13 scripts | Broader, but **none asks as a grantee** | |
