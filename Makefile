@@ -11,6 +11,8 @@ BUG_JOBS = $(shell echo $$(($$(nproc) / 4 + 1)))
 REQUIREMENTS := crates/whatif/tests/clients/requirements.txt promises/requirements.txt bugs/requirements.txt scripts/requirements.txt
 # These clients pin packages against each other, so each has an environment of its own.
 CLIENT_REQUIREMENTS := $(foreach name,drivers dbt lakes superset,target/$(name)/requirements.txt)
+# The fuzzer's largest slices, each of which keeps four cores or more busy for minutes. `make long` runs them.
+LONG_TESTS := fuzz::random_ fuzz::all_and_lines fuzz::json_and_arrays fuzz::recursive_queries fuzz::wide_changes
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
 .PHONY: build dist demo quick test unit-tests outside-tests superset seaweedfs promises bugs long speed lint build-tools test-tools
@@ -45,7 +47,7 @@ unit-tests:
 	cargo test --locked --workspace --doc
 
 outside-tests:
-	WHATIF_OPTIMISED=$(abspath $(WHATIF)) cargo test --locked --workspace --no-fail-fast --test '*'
+	WHATIF_OPTIMISED=$(abspath $(WHATIF)) cargo test --locked --workspace --no-fail-fast --test '*' -- $(addprefix --skip=,$(LONG_TESTS))
 
 # Superset takes minutes to install, so `test` leaves it out.
 superset: build-tools target/superset/requirements.txt
@@ -69,9 +71,10 @@ bugs: build test-tools
 	$(AS_ROOT) bugs/all --jobs $(BUG_JOBS) bugs/mended/*.py
 	$(AS_ROOT) bugs/all --jobs $$((2 * $(BUG_JOBS))) bugs/open
 
-# What would take `make test` past an hour on eight cores. Run it before a release, and after a change to `cluster`, on 32 cores.
+# What would take `make test` past an hour on eight cores. Run it before a release, and after a change to `cluster` or to plans, on 32 cores.
 long: build test-tools
 	@scripts/install faults
+	WHATIF_OPTIMISED=$(abspath $(WHATIF)) cargo test --locked --workspace --no-fail-fast --test it -- $(LONG_TESTS)
 	$(AS_ROOT) bugs/all --jobs $(BUG_JOBS) bugs/mended/clusters
 
 # Times scenarios against DuckDB, and remakes the tables and the plot of docs/speed.md.
