@@ -252,6 +252,8 @@ async fn drop_broken_views(call: &Call, resolver: Resolver<'_>, new: &Entry) -> 
         let bound = |transaction| bind_definition(Resolver { transaction, ..resolver }, Entry::clone(&view));
         match bound(&after).await {
             Ok(()) => {}
+            // A function's body no longer fits its result. If that function goes, it takes the view along.
+            Err(error) if error.code == Code::new(b"42P13") && view.kind() == Kind::View => {}
             Err(error) if is_proof(&error) && bound(&before).await.is_ok() => broken.push(view.clone()),
             // A question keeps no column from being dropped.
             Err(error) if error.code == Code::UNKNOWN_COLUMN => {}

@@ -179,6 +179,13 @@ impl Resolver<'_> {
         path: Option<&SearchPath>,
         scenario: Option<&PathScenario>,
     ) -> Result<(Resolved<'s>, Names)> {
+        // Once it is qualified, such a name would pass for a list of the path's schemas.
+        if let Command::Drop(drop) = &statement.command
+            && drop.kind == language::Kind::Function
+            && drop.names.iter().any(|name| language::function_name(&name.text).matches('.').count() > 1)
+        {
+            return Err(Error::unsupported("a reference to another database"));
+        }
         let qualified = Cow::Borrowed(statement);
         let mut resolved = Resolved {
             qualified,

@@ -176,3 +176,20 @@ fn relaxed_sql_has_a_plain_call_only_if_that_gives_the_row() {
         (true, "20".into())
     );
 }
+
+#[test]
+fn a_drop_takes_no_more_than_postgresqls() {
+    let mut both = Both::start();
+    for sql in [
+        "CREATE TABLE plans (id integer, rate integer); CREATE SCHEMA billing",
+        "CREATE FUNCTION billing.fee(x integer) RETURNS integer RETURN 1",
+        "CREATE FUNCTION all_plans() RETURNS TABLE (id integer, rate integer) LANGUAGE sql AS 'SELECT * FROM plans'",
+        "CREATE VIEW ids AS SELECT p.id FROM plans p JOIN all_plans() a USING (id)",
+        "ALTER TABLE plans DROP rate CASCADE",
+        "SELECT count(*) FROM pg_views WHERE viewname = 'ids'",
+    ] {
+        assert!(both.agree(sql), "{sql}");
+    }
+    assert!(!both.agree("DROP FUNCTION staging.billing.fee(integer)"));
+    assert!(both.agree("SELECT billing.fee(1)"));
+}
