@@ -102,7 +102,9 @@ impl<'a> Search<'a> {
         let Expr::Call { function, args, ty } = call else { return };
         let is_truth_tested =
             *ty == Type::Bool && args.iter().any(|arg| arg.ty() == Type::Bool && arg.literal().is_some());
-        if is_truth_tested || picks_nothing(function, args) {
+        // `(a - b)::boolean` is `a <> b`.
+        let is_test_of_zero = *ty == Type::Bool && matches!(function, Cast);
+        if is_truth_tested || (picks_nothing(function, args) && !is_test_of_zero) {
             return;
         }
         self.link_all(&self.parts_of(call), matches!(function, Equal | NotEqual | Same | NullIf).then_some(function));

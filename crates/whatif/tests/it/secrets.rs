@@ -130,6 +130,8 @@ fn a_grantee_cannot_choose_the_key_of_any_lookup_in_a_hidden_table() {
             "(SELECT string_agg(pay::text, ',' ORDER BY id) AS pays FROM salaries) s",
         ),
         ("pay * (1 - least(1, abs(t.id - s.id)))", "salaries s"),
+        ("pay", "salaries s WHERE NOT (t.id - s.id)::boolean"),
+        ("CASE WHEN (t.id - s.id)::boolean THEN 0 ELSE pay END", "salaries s"),
         ("pay * (t.id / s.id) * (s.id / t.id)", "salaries s"),
         ("pay", "salaries s, generate_series(t.id, s.id) up, generate_series(s.id, t.id) down"),
         ("pay", "(SELECT pay, row_number() OVER (ORDER BY id) AS place FROM salaries) s WHERE place = t.id"),
