@@ -14,7 +14,7 @@ the stack, which no thread survives. [A batch of lists](bugs/parquet_lists_take_
 Two parsers of one footer can be made to disagree. The library reads a known field by its number, whatever kind it claims, so a count of children could pass for a text with us. The walk therefore holds each known field to its kind.
 Reading the library showed a second cost: each leaf has a copy of all the names above it, so one long name over many leaves multiplies. That is bounded in the same walk.
 
-Delta's kernel reads a checkpoint's footer itself, so each checkpoint is first opened as any Parquet file is, for one more request. JSON needed nothing: `serde_json` stops at 128 levels, and the rest is read without recursion.
+Delta's kernel reads a checkpoint's footer itself, so each checkpoint is first opened as any Parquet file is, for one more request. JSON was thought to need nothing, [wrongly](bugs/deep_json_in_a_delta_commit_aborts_the_node.md): `serde_json` stops at 128 levels, and the rest is read without recursion.
 
 ## Avro
 

@@ -244,3 +244,5 @@ Each reader is a model that tested those fixes, and wrote none of them.
 | `returning_shows_a_value…`, and the test of several partners | Stricter | |
 | `retyped_column_keeps_its_checks_meaning.slt`, now a comparison with PostgreSQL | As strict, but for one step from `char(3)` to `char(5)` | |
 | The tests of seals, in the place of 13 scripts | Broader, but **none asks as a grantee** | |
+| The tests of the cold start and of `sides.py`; the golden scripts of `varchar` and `char`, run on PostgreSQL | As strict or stricter | |
+| The tests in the place of the scripts about four voters, ranges beside NULLs, an ambiguous literal and an overload that gains a default | Weaker | One script of each is back, as is one with a grantee under `PURGE` |

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1334 are mended, 134 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1338 are mended, 145 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -22,14 +22,17 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [relaxed_sql does not give its row on PostgreSQL if the query has ARRAY(SELECT …): the members come in another order](relaxed_sql_leaves_an_arrays_order_open.md) | wrong |
 | [relaxed_sql lacks the row on PostgreSQL, if the capture reads a view from another time zone that has an array literal of instants](relaxed_sql_moves_a_views_array_of_instants.md) | wrong |
 | [relaxed_sql is a syntax error on PostgreSQL if the query takes a member of a parameter, as in $rates[tier]](relaxed_sql_with_an_array_parameter_does_not_run.md) | wrong |
+| [A MERGE stores 1 for floor(sum) of ten floats of 0.1](repeated_sum_of_floats_is_one_that_postgresql_cannot_give.md) | wrong |
 | [A slow CREATE OR REPLACE CAPTURE undoes an acknowledged REFRESH, for a table that the capture pins for a foreign key](replacement_takes_a_linked_table_back_past_a_refresh.md) | wrong |
 | [A retyped `CHECK` still loses two kinds of cast](retyped_check_still_loses_some_casts.md) | wrong |
+| [A named scenario that calls label(text) answers by label(varchar) once its own function is dropped](scenario_goes_over_to_the_varchar_overload_of_a_dropped_function.md) | wrong |
 | [A capture with REFRESH EVERY stays stale for good after a write to a table that it pins for a foreign key, and judges scenarios by that table's old rows](schedule_ignores_a_table_that_a_foreign_key_joins.md) | wrong |
 | [`SERIALIZABLE` forgets the check of a write that a later write undid](serializable_forgets_the_check_of_a_write_that_another_undid.md) | wrong |
 | [After set_config('TimeZone', …), as Django sends it, a driver goes on showing instants in the former zone, and so on another day](set_config_does_not_tell_the_driver_its_zone.md) | wrong |
 | [A division by zero in the 70th materialised WITH query is not raised, though that of the 10th is](side_checks_after_the_64th_are_dropped.md) | wrong |
 | [An `ORDER BY` sorts the members of a set in its own select list by value](sort_shuffles_the_members_of_a_select_lists_set.md) | wrong |
 | [Another session retypes a column under a temporary view, whose `a / b` then gives 0.5 for 0](temporary_view_changes_under_another_sessions_ddl.md) | wrong |
+| [After the upgrade, scenarios and defaults of 0.6 still change their function, and a body in a string gets 42725](texts_of_0_6_go_over_to_a_later_overload.md) | wrong |
 | [A scenario that changes nothing gives another median than the capture itself: 3.00 for 3](tie_of_equal_values_changes_with_the_way_it_is_answered.md) | wrong |
 | [jsonb_to_record gives rows though a field is bad: under a LIMIT, on the right of a left join, and in a recursion's step](to_record_is_unchecked_under_a_limit_or_in_a_step.md) | wrong |
 | [After the upgrade from 0.5, a capture over nanoseconds in a lake's folder names keeps January's last instant in February](upgrade_trusts_a_capture_of_a_folders_nanoseconds.md) | wrong |
@@ -37,10 +40,13 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [A view's to_jsonb(p) lacks a column that is added later, and has a renamed one under its old key](views_whole_row_keeps_its_old_columns.md) | wrong |
 | [A view of `to_jsonb(t)` lacks a column that is added to t, and keeps a renamed column's old key](views_whole_row_misses_later_columns.md) | wrong |
 | [An analyst's UPDATE of a column that no constraint has gets no reply, for as long as others insert rows into another table that refers to hers](analysts_update_of_a_parent_never_ends_beside_inserts_into_its_child.md) | crash |
+| [A Delta commit of 600 kB, with lists nested 300,000 deep where a number belongs, aborts the node that reads it](deep_json_in_a_delta_commit_aborts_the_node.md) | crash |
 | [An Iceberg table whose metadata keeps many old schemas takes a node far past --memory-mib](iceberg_metadata_with_many_schemas_passes_the_memory_limit.md) | crash |
 | [`jsonb ?\|` keeps a core busy for minutes after its statement has timed out](jsonb_key_test_cannot_be_cancelled.md) | crash |
 | [jsonb_array_elements(doc -> 'lines') of one document of 200 kB runs a node of 1 GiB out of memory](list_in_a_document_is_copied_for_each_member.md) | crash |
 | [An ordinary user's load into a table with a primary key never commits, while single rows are inserted through other nodes](load_under_a_primary_key_never_commits_beside_inserts.md) | crash |
+| [An Iceberg manifest of 150 kB takes a node of 512 MiB past 1,600: 100,000 small records have a field whose name is 50 kB](long_field_name_in_a_manifest_takes_a_node_past_its_memory.md) | crash |
+| [A sound Parquet file of 4 kB, with 2,000 texts of 400 kB among a million empty ones, gets 53200 and takes a node of 256 MiB to 791](long_texts_in_parquet_still_take_a_node_past_its_memory.md) | crash |
 | [Seven of 999 machines vanished under overload, perhaps out of memory](machines_vanish_under_overload.md) | crash |
 | [`#>>` into a `json` that is within both limits (8 MB, 999 levels) keeps its core long after its timeout](path_into_deep_json_cannot_be_stopped.md) | crash |
 | [Eight refreshes of one capture, which takes about three seconds, go over a minute without a reply on an idle node](refreshes_of_one_capture_restart_each_other_for_a_minute.md) | crash |
@@ -48,6 +54,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [Asked why no line spends over 1,000, WHY NOT gives no reply for over a minute](why_not_about_a_sum_goes_minutes_without_a_reply.md) | crash |
 | [An analyst's capture still decides what an administrator's scenario gives, unless the absent name was that of a table when it was stored](analysts_capture_stands_in_for_a_scenarios_view.md) | security |
 | [While an administrator's scenario is absent, any analyst's scenario of that name decides what the administrator's function, view and scenario give](analysts_scenario_stands_in_under_a_function.md) | security |
+| [A grantee reads any one salary, if the capture pairs rows by an order (nearest, or as of), by a rank made of count(*), or by a test above an aggregate or a union](grantee_still_picks_a_hidden_row_by_an_order_or_a_count.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Over TLS, every cancel by libpq 17 or later ends in an error for the client, though the statement is stopped](cancel_over_tls_is_reported_as_failed.md) | faults |
 | [On 26 nodes, a large query that is stopped just as it is sent out keeps holders busy for twelve more seconds](cancelled_query_runs_on_for_twelve_seconds_behind_relays.md) | faults |
@@ -77,6 +84,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [While one program floods a node with a join that takes 60 ms to plan, another user's everyday scenario waits 10 s and more, the administrator cannot sign in, and the program's own statement_timeout fires many seconds late](statements_that_are_dear_to_plan_keep_everyone_out.md) | faults |
 | [With one of five nodes down, a sweep that takes under a second goes over a minute without a reply](sweep_goes_point_by_point_after_a_nodes_loss.md) | faults |
+| [A timeout of 187 ms came after 7.3 s, at a commit while two of seven nodes were down](timeout_comes_late_at_a_commit_while_two_nodes_are_down.md) | faults |
 | [Voters that hold no room ahead all exit, if their disks fill just as a file of their logs ends](voters_without_room_ahead_outgrow_a_log_file.md) | faults |
 | [People and programs wait too long when holders turn slow or a rack is lost](waits_pass_their_bounds_when_holders_turn_slow.md) | faults |
 | [Writes are slow beside a node that loses only a few packets, or has a slow link](writes_crawl_beside_a_mild_loss.md) | faults |
@@ -84,14 +92,15 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [ADBC, and so polars' write_database, cannot create a table from a frame that has a list: 42601](adbc_cannot_write_a_frame_with_a_list.md) | refused |
 | [`jsonb_array_elements(invoice -> 'lines')` over one invoice of 385 kB gets 53200 on a node of 1 GiB](argument_of_unnest_is_computed_for_each_element.md) | refused |
+| [With `search_path = a, b` and no USAGE on b, fee(1) gets 42501 for b.fee(integer)](call_is_refused_for_a_schema_that_its_user_cannot_use.md) | refused |
 | [`LEFT JOIN LATERAL unnest(tags) ON true` over one array of 12,000 integers gets 53200 on a node of 1 GiB, and so does `ARRAY(SELECT … FROM unnest(tags))` over two of 20,000](each_element_carries_its_whole_array.md) | refused |
 | [A folder's column is refused once its widest file has gone](expired_file_changes_a_folder_columns_type.md) | refused |
 | [One day's file in which every list is empty makes a whole external table unreadable, and its capture cannot be refreshed](file_of_empty_lists_stops_a_folder.md) | refused |
 | [A Parquet folder's column of bytes is not left out, but taken for text](folders_column_of_bytes_is_taken_for_text.md) | refused |
-| [A function that reads a capture gets `42883: function as stored does not exist`, once the capture is replaced by one without a column that it never read](function_over_a_capture_fails_once_an_unused_column_is_gone.md) | refused |
 | [Under overload the gate refuses a quote for one customer, which reads 23 terms in a millisecond](gate_refuses_a_quote_for_one_customer.md) | refused |
 | [A grantee is refused a declared statement on a table that the query does not read](grantee_is_refused_a_declared_statement_on_an_unread_table.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
+| [CREATE CAPTURE over a.fee(integer) fails because of b.fee(integer), which comes later in the path and is never called. 0.6 makes the capture](hidden_function_of_a_later_schema_stops_a_capture.md) | refused |
 | [After an Iceberg table is moved to another folder, a node that has read it goes on reading the old files, and fails for good once they are deleted](iceberg_table_that_was_moved_is_read_at_its_old_paths.md) | refused |
 | [An Iceberg table of format 3 cannot be read while it keeps any snapshot from its days in format 1: 22P04, as if its metadata were damaged](iceberg_upgraded_from_format_1_to_3_is_unreadable.md) | refused |
 | [An idle cluster refuses most of a dashboard's 30 quick queries with 53000, "retry after 40000 ms", long after one slow query with the same words has ended](idle_cluster_refuses_quick_statements_after_a_long_one_of_their_shape.md) | refused |
@@ -105,6 +114,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A transaction cannot commit after a `REVOKE` on a table to which it writes nothing any more](revocation_fails_a_commit_for_a_write_that_was_rolled_back.md) | refused |
 | [While another user floods three nodes, a third of the scenarios about four listed customers get 53000](scenario_about_four_customers_is_shed.md) | refused |
+| [A named scenario with fee(n) gets 42883 "fee(numeric) does not exist" once n becomes a numeric, though that function exists. 0.6 answers](scenario_fails_once_its_column_is_widened_to_another_overload.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [On twelve nodes, `ORDER BY note LIMIT 50000`, an answer of 1.6 MB, gets 53200 while nothing else runs](sort_under_a_limit_fails_on_a_dozen_nodes.md) | refused |
 | [A statement that only a later subquery's capture needs fails on today's rows](statement_for_a_subquerys_capture_fails_on_todays_rows.md) | refused |
@@ -127,6 +137,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [A join on a unique key and a sum takes four to ten times as long as it did](join_on_a_unique_key_and_a_sum_is_five_times_slower.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
 | [The migration binds each view with a question twice for every schema](migration_binds_every_view_twice_for_each_schema.md) | slow |
+| [One note of 2 MB among 300,000 short ones makes a Parquet file, as pyarrow writes it by default, many times slower to query and to load](one_long_text_makes_a_parquet_file_crawl.md) | slow |
 | [Calls are rated by their longest prefix](repricing_one_prefix_costs_more_than_the_rerun.md) | slow |
 | [If a capture of invoices has their lines as JSON, the sum of its totals under a price cut takes 14 to 20 times its rerun](scenario_builds_json_that_nobody_reads.md) | slow |
 | [A declared scenario that changes 300 of 500 rates, a statement each, takes 10 ms](scenario_of_many_statements_crawls_under_a_check.md) | slow |
@@ -182,6 +193,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [The `COMMIT` of a user who was demoted gives no error and saves nothing](demotion_rolls_back_in_silence.md) |  |
 | [If the archive's disk fails to stat the latest backup, `RESTORE` succeeds with the one before](disk_error_hides_the_latest_backup_from_restore.md) |  |
 | [A load was acknowledged with all its copies on nodes that were exiting](drained_nodes_still_take_copies.md) |  |
+| [DROP COLUMN … CASCADE drops a view that never names the column, if it also calls a function whose body is the string 'SELECT * FROM plans'](drop_column_cascade_drops_a_view_that_does_not_read_the_column.md) |  |
+| [DROP FUNCTION staging.billing.fee(integer) drops billing.fee, though there is no `staging`](drop_function_with_a_name_of_three_parts_drops_another.md) |  |
 | [A transaction that rebuilds a table throws away writes that were acknowledged meanwhile](drop_table_loses_concurrent_writes.md) | A block that drops or renames a table cannot commit while others keep writing to it. |
 | [In the editor, `BEGIN`, `DELETE` and `ROLLBACK` all succeeded, and the rows were gone](editor_forgets_its_session_between_runs.md) | In the editor, `SET` has to be `SET LOCAL`, and a run has to drop its temporary tables. |
 | [Nodes that found their keys missing from etcd deleted every file](etcd_without_our_keys_deletes_every_file.md) | A new key, `clusters/<id>`. One more condition and read in each transaction, and two more transactions at a node's start. |
@@ -982,6 +995,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [After a REVOKE on a parent, a capture's owner still learns which keys it has, from 23503, if her capture also reads that table](foreign_key_tells_a_revoked_parents_keys.md) | A grantee's scenario that sets a foreign key is refused too, while the capture's owner may not read the parent. |
 | [After a REVOKE, a user still reads every column of the table, through a function and a view of her own beside a view that she was granted](function_over_a_view_outlives_a_revoke.md) | One more parse of a statement to which something is lent. |
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |
+| [A grantee reads any one salary, if the capture pairs rows by `NOT (t.id - s.id)::boolean`](grantee_picks_a_hidden_row_by_a_cast_to_boolean.md) |  |
 | [A grantee reads any one salary, if the capture looks it up with `->>` in a `jsonb_object_agg` of the hidden table](grantee_picks_a_hidden_row_by_a_lookup.md) | Under `ALL`, a grantee can no longer set a column that meets a hidden table's in a function such as `greatest`. A line that names the column allows it. |
 | [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
 | [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | Such a `DECLARE` writes lists. A cursor that reads only earlier files now needs a manifest too. |
@@ -1309,6 +1323,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1334 are mended
 | [A flag from an outer join had a new table refused](flag_of_an_outer_join_refuses_a_new_table.md) |  |
 | [An empty marker that starts with a digit stopped a table of Hive's files](folder_marker_that_starts_with_a_digit_stops_a_table.md) |  |
 | [A folder with a float of many digits made its table unreadable](folder_of_a_float_makes_its_table_unreadable.md) |  |
+| [A function that reads a capture gets `42883: function as stored does not exist`, once the capture is replaced by one without a column that it never read](function_over_a_capture_fails_once_an_unused_column_is_gone.md) |  |
 | [A `GRANT` on a capture makes its running `REFRESH CAPTURE` fail with `40001`](grant_fails_a_running_refresh.md) |  |
 | [A `GRANT` is refused whole if its sender may pass on only a part](grant_is_refused_whole_for_one_privilege.md) |  |
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | None. Overlapping bands with different factors are still refused, since the choice among them goes by the hidden value. |

@@ -1,6 +1,6 @@
 # A function that reads a capture gets `42883: function as stored does not exist`, once the capture is replaced by one without a column that it never read
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of 0.6 (a model)
 
@@ -8,6 +8,8 @@ Found by: a tester of 0.6 (a model)
 
 **Cause.** the body's relation is wrapped by AsStored::around (tables/src/write_out.rs), and that marker is then bound as a plain call.
 
-**Fix.** None yet.
+**Fix.** None of its own. It shows on 46331fe9, and is gone since the binder chooses among overloads.
 
-**Test.** `bugs/open/refused/function_over_a_capture_fails_once_an_unused_column_is_gone.py`, which is expected to fail.
+**Test.** `bugs/mended/function_over_a_capture_fails_once_an_unused_column_is_gone.py`.
+
+**Cost.** None.

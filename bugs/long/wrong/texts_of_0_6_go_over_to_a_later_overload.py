@@ -29,7 +29,12 @@ AFTER = [
     "CREATE OR REPLACE FUNCTION fee(x integer, y integer DEFAULT 0) RETURNS integer RETURN 100",
     "CREATE FUNCTION base(x integer) RETURNS integer RETURN 2",
 ]
-QUESTIONS = ["WHAT IF (SCENARIO labelled) SELECT name FROM t", "SELECT first_label()", "WHAT IF (SCENARIO raised) SELECT n FROM t", "SELECT given()"]
+QUESTIONS = [
+    "WHAT IF (SCENARIO labelled) SELECT name FROM t",
+    "SELECT first_label()",
+    "WHAT IF (SCENARIO raised) SELECT n FROM t",
+    "SELECT given()",
+]
 RIGHT = [[("varchar",)], [("varchar",)], [(101,)], [(1,)]]
 
 
@@ -38,11 +43,13 @@ def answers(first):
     cluster.program[0] = first
     with cluster:
         with cluster.connect() as sql:
-            for statement in BEFORE: lab.must(sql, statement)
+            for statement in BEFORE:
+                lab.must(sql, statement)
         cluster.kill(0, sig=signal.SIGTERM), cluster.program.clear(), cluster.start(0)
         assert cluster.wait(0)
         sql = cluster.connect()
-        for statement in AFTER: lab.must(sql, statement)
+        for statement in AFTER:
+            lab.must(sql, statement)
         print(got := [lab.run(sql, question) for question in QUESTIONS])
         return got
 

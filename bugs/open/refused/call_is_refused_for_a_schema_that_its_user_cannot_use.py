@@ -10,7 +10,10 @@ import lab
 with lab.Cluster(flags=["--memory-mib", "512"]) as cluster:
     sql = cluster.connect()
     lab.must(sql, "CREATE USER bob PASSWORD 'a long phrase'")
-    lab.must(sql, "CREATE SCHEMA a; CREATE SCHEMA b; GRANT USAGE ON SCHEMA a TO bob; CREATE FUNCTION a.fee(x numeric) RETURNS integer RETURN 1")
+    lab.must(
+        sql,
+        "CREATE SCHEMA a; CREATE SCHEMA b; GRANT USAGE ON SCHEMA a TO bob; CREATE FUNCTION a.fee(x numeric) RETURNS integer RETURN 1",
+    )
     ask = lambda: cluster.sql(0, "SET search_path = a, b; SELECT fee(1)", user="bob", password="a long phrase")
     assert ask() == [(1,)], "the control fails"
     lab.must(sql, "CREATE FUNCTION b.fee(x integer) RETURNS integer RETURN 2")

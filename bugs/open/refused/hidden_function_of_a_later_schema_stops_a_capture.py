@@ -10,13 +10,17 @@ import lab
 
 with lab.Cluster(flags=["--memory-mib", "512"]) as cluster:
     sql = cluster.connect()
-    lab.must(sql, """CREATE SCHEMA a; CREATE SCHEMA b; SET search_path = a, b; CREATE TABLE t AS SELECT 1 AS n;
-CREATE TABLE other (n integer); CREATE FUNCTION a.fee(x integer) RETURNS integer RETURN x * 2""")
+    lab.must(
+        sql,
+        """CREATE SCHEMA a; CREATE SCHEMA b; SET search_path = a, b; CREATE TABLE t AS SELECT 1 AS n;
+CREATE TABLE other (n integer); CREATE FUNCTION a.fee(x integer) RETURNS integer RETURN x * 2""",
+    )
     lab.must(sql, "CREATE CAPTURE total AS SELECT max(n) AS n FROM t")
 
     def is_stale(body, before="SELECT 1", after="SELECT 1"):
         lab.must(sql, f"CREATE OR REPLACE FUNCTION b.fee(x integer) RETURNS integer LANGUAGE sql AS '{body}'; {before}")
-        if lab.failed(made := lab.run(sql, "CREATE OR REPLACE CAPTURE fees AS SELECT fee(n) FROM t")): return made
+        if lab.failed(made := lab.run(sql, "CREATE OR REPLACE CAPTURE fees AS SELECT fee(n) FROM t")):
+            return made
         lab.must(sql, after)
         return lab.must(sql, "SELECT stale FROM whatif.captures WHERE name = 'a.fees'")[0][0]
 
