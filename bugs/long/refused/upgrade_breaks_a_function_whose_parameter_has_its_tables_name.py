@@ -1,6 +1,6 @@
 """A function of 0.6 with `FROM customer WHERE id = customer` fails after the upgrade. So do its views, and its captures block PURGE. Nothing warns of it.
 
-Promise: P24, P72, P94. What is stored keeps its meaning through an upgrade. binding.md: old texts must not "block PURGE".
+Promise: P24, P72, P94. What is stored keeps its meaning through an upgrade.
 What happens: the view gets 0A000, and PURGE gets WI004 until the function is replaced and each capture refreshed. The capture is neither stale nor in doubt.
 So does a capture of `SELECT id + 1 … GROUP BY ROLLUP (next(id))`, with 42803, and that one must be written anew.
 So does a capture of `row_to_json(i) FROM ids() i`, for a function of one column, with 42883. PostgreSQL would have refused all three when they were made.
