@@ -246,3 +246,7 @@ Each reader is a model that tested those fixes, and wrote none of them.
 | The tests of seals, in the place of 13 scripts | Broader, but **none asks as a grantee** | |
 | The tests of the cold start and of `sides.py`; the golden scripts of `varchar` and `char`, run on PostgreSQL | As strict or stricter | |
 | The tests in the place of the scripts about four voters, ranges beside NULLs, an ambiguous literal and an overload that gains a default | Weaker | One script of each is back, as is one with a grantee under `PURGE` |
+| The full join's recorded plan | As strict: only its columns' numbers moved | |
+| Seed 95 of `assortment.rs`, as an expected failure | Weaker: it ended before its history was checked | The wait is judged last |
+| The misses of `laggards.rs` | Weaker in seven bounds, and stricter in five. It is an open bug, and no equal replacement | |
+| The fuzzer's slices in `make long` | Unchanged, but **CI loses 1,666 of 2,069 cases,** and every one on a cluster | |

@@ -23,7 +23,8 @@ Found by: [a second reader](../second-reading-of-the-checks.md#from-1f21919c-to-
 Beside the holder that is 20 times slower, 1 to 9% of the programs are refused. After the loss no person is, 1 to 2% of the programs are, and 95 to 96% of them are answered within 250 ms.
 
 That table is of format 4. With format 5 the same seeds draw other cases, [probably by their files' hashes](read_passes_two_seconds_beside_a_crash_loop_and_a_stalled_disk.md), and seven of them miss other bounds. The tests name today's misses; no bound or seed has changed.
-After the loss, seed 5 now keeps all its bounds and seed 1 one more, while seeds 3 and 4 miss two more each. The worst waits are now 2.98 s for a person beside the slowest holder (seed 4), and 81% of programs in time beside the other (seed 5).
+After the loss, seed 5 now keeps all its bounds and seed 1 one more, while seeds 3 and 4 miss two more each. Beside the slow holders, seed 4 misses one more, and seeds 3 and 5 another one each. That makes 28 excused misses for 26, so **these tests hold less than they did.**
+The worst waits are now 2.98 s for a person beside the slowest holder (seed 4), and 81% of programs in time beside the other (seed 5).
 
 **Cause.** Not isolated. [The journal](../lagging-holders.md#left) has suspects. That a loss passes for a burst at first is not all of it, since the long waits also come later.
 

@@ -57,6 +57,7 @@ fn simulate(seed: u64, empties_stores: bool) -> u64 {
         let founders = if seed % 32 == 31 { 26 } else { NODES_MIN + seed as usize % 5 };
         let world = World::found_with(SeedableRng::seed_from_u64(seed), founders, seed.is_multiple_of(3)).await;
         *world.empties_stores.lock() = empties_stores;
+        world.history.lock().slow_reads = Some(vec![]);
         let old = catalog_between_two_appends(&world).await;
         let clients = client::start(&world);
         let rounds = async {
@@ -86,6 +87,9 @@ fn simulate(seed: u64, empties_stores: bool) -> u64 {
         await_copies(&world).await;
         client::read_everywhere(&world).await;
         world.history.lock().check();
+        // Last, so that a seed which is expected to miss this still holds all else.
+        let slowest = world.history.lock().slow_reads.iter().flatten().max().copied();
+        assert!(slowest.is_none(), "a read took {:?}", slowest.unwrap_or_default());
         world.digest()
     })
 }

@@ -141,7 +141,10 @@ pub async fn read(world: &Arc<World>, index: usize, name: &'static str, hold: Du
     let answer = node.context.stop.run_until_cancelled(work).await?;
     if !world.is_wild && !was_harmed && harm().0 == faults {
         assert!(answer.is_ok(), "a read was refused with only two nodes away: {answer:?}");
-        assert!(began.elapsed() - held < Duration::from_secs(2), "a read took {:?}", began.elapsed() - held);
+        let took = began.elapsed() - held;
+        if took >= Duration::from_secs(2) {
+            world.history.lock().slow_reads.as_mut().unwrap_or_else(|| panic!("a read took {took:?}")).push(took);
+        }
     }
     let numbers = answer.ok()?;
     world.history.lock().reads.push(Read { name, began, ended: Instant::now(), numbers: numbers.clone() });

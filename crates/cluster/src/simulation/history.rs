@@ -42,6 +42,8 @@ pub struct History {
     /// A write's number is its place here.
     writes: Vec<Write>,
     pub reads: Vec<Read>,
+    /// If present, a read that is too slow is noted here and does not end the run.
+    pub slow_reads: Option<Vec<std::time::Duration>>,
 }
 
 impl Write {
