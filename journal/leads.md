@@ -58,6 +58,7 @@ Each was seen once or read in the code, by a model. Most ran on an unoptimised p
   One unreadable entry may fail every `BACKUP`. 900,000 blank lines in a CSV of 100 columns, and a Delta table of 95,000 files, get `53200` on 512 MiB. A retiring node once cut off a message without an error code.
 - **Differs from PostgreSQL.** A foreign key's error comes before that of `RETURNING`. `DECLARE` in a pipeline, and `TRUNCATE` under a cursor, are accepted. A whole-row `CHECK` of 0.6 blocks `ALTER … TYPE`.
 - **Of overloads.** With both, `f(varchar_array[1])` takes `f(text)`, and `relaxed_sql` casts a `varchar` parameter to `text`. A clone gets `42501` for a hidden overload's table. A capture's definition shows `a.b.f(n)`.
-  A retyped `CHECK` with a list or a `CASE` once stored a row that PostgreSQL refuses.
-- **Of loads.** Under `INFER` a total beside a weighted mean loads, JSON's `"0"` beside `"0.00"` makes amounts text, `+1.5` is a stray, and a company called `Total` can be refused. Spark's timestamps in lists, and Delta's checkpoints, are read in batches of any size.
+- **Of loads.** Under `INFER` JSON's `"0"` beside `"0.00"` makes amounts text, `+1.5` is a stray, and a company called `Total` can be refused. Spark's timestamps in lists, and Delta's checkpoints, are read in batches of any size.
 - **Not tried by a tester:** waiting for memory under mixed load, and the cold start of four voters.
+- **Of orders and explanations.** `FROM t, generate_series(…) LIMIT 5` no longer streams: 0.4 to 2 s on 20,000 rows, against 0.016 s. A scenario gets a new `WI001` if a borrowed edit reads a parent's column that the child's capture lacks.
+  `SELECT id, unnest(tags)` of an empty list gets `no_source`. `row_number() OVER ()` in a recursion's step loses the seed's order.

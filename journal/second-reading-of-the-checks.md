@@ -250,3 +250,6 @@ Each reader is a model that tested those fixes, and wrote none of them.
 | Seed 95 of `assortment.rs`, as an expected failure | Weaker: it ended before its history was checked | The wait is judged last |
 | The misses of `laggards.rs` | Weaker in seven bounds, and stricter in five. It is an open bug, and no equal replacement | |
 | The fuzzer's slices in `make long` | Unchanged, but **CI loses 1,666 of 2,069 cases,** and every one on a cluster | |
+| `PARTNERS_IN_TWO_ORDERS` in `relaxed_sql.rs` | As strict, but its form with a comma is gone | |
+| The oracle of `WHY NOT` | Stricter on `no_source`, but it skips cases with over four last resorts, and does not count them | |
+| The case in `writes.rs` for a key's other table | It lacks the paused writer of its script, and was not seen to fail | |

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1338 are mended, 145 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1339 are mended, 154 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -9,9 +9,12 @@ Each has a page: how it showed, its cause, its fix and its test. 1338 are mended
 |---|---|
 | [A typed scenario's whole row still has a column's former name, if that word is an alias or another relation's column](alias_gives_a_typed_whole_row_a_columns_former_name.md) | wrong |
 | [A capture that reads a `timestamptz` out of JSON does not notice new rules for the zone that the JSON names](capture_of_json_to_record_misses_new_time_zone_rules.md) | wrong |
+| [A scenario that breaks a foreign key gets figures, if the SELECT also reads a capture that is older than the key. 0.6 too](capture_older_than_a_foreign_key_takes_its_check_away.md) | wrong |
 | [In a session with a time zone, as JDBC's always has, a capture that was just made is nine hours old, or lies in the future](captured_at_is_hours_off_in_a_time_zone.md) | wrong |
 | [In a session that is not in UTC, a capture or a backup of a moment ago is hours old, or in the future](captured_at_is_off_by_the_sessions_time_zone.md) | wrong |
 | [After a catalog's table is set back to earlier metadata and altered anew, a node answers by the columns of the commit that was given up](iceberg_answers_by_metadata_that_was_given_up.md) | wrong |
+| [COPY … INFER still loads an exact total if another of its numbers is a weighted mean or a maximum, and JSON's amounts stay text if one is "0" and another "0.00"](infer_loads_a_total_beside_a_weighted_mean.md) | wrong |
+| [array_agg over unnest still sorts a list by value if the view with the list is a join's right side, or a window or an ORDER BY of the row's key lies between. 0.6 too](list_still_comes_sorted_by_value_behind_a_join_or_a_window.md) | wrong |
 | [A member of a varchar[] is taken for a text beside a char(n), so its trailing spaces count and rows are lost without a word](member_of_a_varchar_array_counts_its_spaces.md) | wrong |
 | [After the upgrade from 0.5, a capture answers a scenario on which its own rerun, a new capture and PostgreSQL fail](older_capture_answers_where_its_rerun_fails.md) | wrong |
 | [A prepared statement's timestamptz literal moves with each SET TIME ZONE](prepared_statement_reads_its_literals_again_in_another_zone.md) | wrong |
@@ -24,6 +27,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1338 are mended
 | [relaxed_sql is a syntax error on PostgreSQL if the query takes a member of a parameter, as in $rates[tier]](relaxed_sql_with_an_array_parameter_does_not_run.md) | wrong |
 | [A MERGE stores 1 for floor(sum) of ten floats of 0.1](repeated_sum_of_floats_is_one_that_postgresql_cannot_give.md) | wrong |
 | [A slow CREATE OR REPLACE CAPTURE undoes an acknowledged REFRESH, for a table that the capture pins for a foreign key](replacement_takes_a_linked_table_back_past_a_refresh.md) | wrong |
+| [After a retyping, CHECK (r IN (n, 1)) over a real takes a row that PostgreSQL refuses, and CHECK (CASE n WHEN 1 …) refuses one that it takes. 0.6 agrees with PostgreSQL](retyped_check_gets_casts_in_a_list_and_a_case.md) | wrong |
 | [A retyped `CHECK` still loses two kinds of cast](retyped_check_still_loses_some_casts.md) | wrong |
 | [A named scenario that calls label(text) answers by label(varchar) once its own function is dropped](scenario_goes_over_to_the_varchar_overload_of_a_dropped_function.md) | wrong |
 | [A capture with REFRESH EVERY stays stale for good after a write to a table that it pins for a foreign key, and judges scenarios by that table's old rows](schedule_ignores_a_table_that_a_foreign_key_joins.md) | wrong |
@@ -105,8 +109,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1338 are mended
 | [An Iceberg table of format 3 cannot be read while it keeps any snapshot from its days in format 1: 22P04, as if its metadata were damaged](iceberg_upgraded_from_format_1_to_3_is_unreadable.md) | refused |
 | [An idle cluster refuses most of a dashboard's 30 quick queries with 53000, "retry after 40000 ms", long after one slow query with the same words has ended](idle_cluster_refuses_quick_statements_after_a_long_one_of_their_shape.md) | refused |
 | [`INFER` refuses `22:00-05:00` for a `timestamptz`](infer_refuses_a_time_that_may_be_a_slot.md) | refused |
+| [A LIMIT over an endless recursion joined to unnest gets 53400](limit_no_longer_stops_a_recursion_beside_a_list.md) | refused |
 | [A lone `COPY … FROM 'file'` that comes by the extended protocol, as JDBC sends everything, is not tried again after a conflict](lone_copy_by_the_extended_protocol_is_not_retried.md) | refused |
 | [Fifteen calls of a STRICT function `x + 1` inside one another get 54001, as do eight of a CASE that reads its parameter five times](nested_calls_multiply_their_arguments.md) | refused |
+| [array_agg beside a series gets 22P02 for a subquery's cast that a CASE guards](order_of_runs_computes_a_guarded_value.md) | refused |
 | [The primary key that Django, Rails or SQLAlchemy declares is called a syntax error, or a type that does not exist](orm_keys_are_called_mistakes.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
 | [A scenario that halves the price of calls during a promotion is refused if it has five million calls, and its dates come from a table of one row](promotion_from_a_table_of_one_row_is_refused.md) | refused |
@@ -120,12 +126,15 @@ Each has a page: how it showed, its cause, its fix and its test. 1338 are mended
 | [A statement that only a later subquery's capture needs fails on today's rows](statement_for_a_subquerys_capture_fails_on_todays_rows.md) | refused |
 | [A statement's question does not know a column by its captured name](statements_question_does_not_know_a_columns_former_name.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
+| [A scenario gets 23503 for a key that exists today and in the asked capture, if any subquery reads an older capture of the parent](subquery_over_an_older_capture_loses_the_parents_key.md) | refused |
 | [A sweep is refused though its input moves an attribution two questions down](sweep_over_a_nested_attribution_is_taken_for_unused.md) | refused |
+| [trace() fails on rows that WHERE keeps away from a series or jsonb_array_elements](trace_fails_on_a_guarded_list.md) | refused |
 | [`INFER` takes two long names for one](two_long_names_are_taken_for_one.md) | refused |
 | [Of two overlapping `PURGE`s of different tables that one capture reads, one gets `WI004`, on a healthy node](two_purges_of_one_captures_tables_fail_each_other.md) | refused |
 | [A function of 0.6 with `FROM customer WHERE id = customer` fails after the upgrade](upgrade_breaks_a_function_whose_parameter_has_its_tables_name.md) | refused |
 | [The upgrade from 0.4 refuses some sound views over `what_if()`](upgrade_refuses_a_call_whose_statements_keep_their_meaning.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
+| [WHY NOT gets 22P02 for a cast in a lateral subquery that WHERE guards, though the capture answers](why_not_fails_on_a_guarded_cast_in_a_lateral_subquery.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [WHY NOT gets 0A000 for any capture that has a json column and a LIMIT or DISTINCT ON, such as the top ten with json_agg of their lines](why_not_refuses_a_json_column_under_a_limit.md) | refused |
 | [WHY NOT gets 53400 about any missing row of a tree whose root is its own parent, also where one plain filter is to blame](why_not_runs_a_recursion_without_its_end.md) | refused |
@@ -930,6 +939,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1338 are mended
 | [An analyst's tiny captures filled every node's memory for good](stored_captures_pass_memory_limit.md) | A new capture or scenario adds up the sizes of all names. Those that commit at the same moment do not see each other, and a folder that is over the bound already is still read whole. |
 | [A `string_agg` over large groups can fill a node's memory](string_agg_of_large_groups_fills_memory.md) | One pass over the views of a column that has both NULLs and long texts. |
 | [A few sweeps at once waited a minute for each other, and some failed](sweeps_deadlock_each_other.md) |  |
+| [A plain sum over `FROM inv, jsonb_to_recordset(doc)` gets XX000, "the statement's work has crashed"](table_joined_to_a_recordset_crashes.md) |  |
 | [A small table that was written under `shrink_thresholds` took a node's memory when it was read](test_setting_lets_an_analyst_exhaust_a_node.md) |  |
 | [Very many answers that nobody read took a node far past its memory](unread_answers_pass_memory_limit.md) | Such a client's connection ends without an error message. |
 | [A statement stood still, with whatever it held, while its client did not read a notice](unread_notice_halts_its_statement.md) | A client that is behind gets a notice later. |
