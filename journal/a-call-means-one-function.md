@@ -24,7 +24,12 @@ Only the binder chooses, by PostgreSQL's algorithm (`language/src/bind/overloads
   A capture's definition and a body in a string keep the list, and so choose again at a refresh or a call, as PostgreSQL would.
 - **Headings were to carry their schemas.** A function's heading is stored with it, and its rank depends on the caller's path. So the ranks are a further argument before the definitions. Texts of 0.6 have none, and keep the old score:
   a call that became ambiguous would block a `PURGE`.
-- **The migration was to settle the calls of 0.6.** It would bind every view, to change nothing that anybody sees until a function is dropped or gains a default. Those two statements settle the texts that depend on the function, and store the record. `bugs/upgrades/functions_of_0_6_keep_their_callers.py` shows it.
+- **The migration was to settle the calls of 0.6.** At first it did not: that would bind every view, to change nothing that anybody sees until a function is dropped or gains a default. So those two statements settled the texts that depend on the function.
+  That was wrong. Scenarios and defaults [depend on nothing](bugs/texts_of_0_6_go_over_to_a_later_overload.md), and any `CREATE FUNCTION` could take their calls. Now the migration does it, in two passes, since a view can be bound only once those below it have their candidates.
+  The old filters left `tables` for `migrate`. A scenario of 0.6 keeps all its candidates, as it did.
+- **A stored call was to be given one definition.** A scenario keeps no column from being retyped, so [that failed](bugs/scenario_fails_once_its_column_is_widened_to_another_overload.md) where 0.6 answered. There a call keeps the overloads of its time too.
+- **A capture was to keep all definitions.** It then [pinned the tables of those that it never calls](bugs/hidden_function_of_a_later_schema_stops_a_capture.md). To cut them all would block a `PURGE` after a retyping, so only those go that read a relation.
+- **Only the choice among overloads was to keep an old rule.** Three forms that 0.6 took [no longer bound](bugs/upgrade_breaks_a_function_whose_parameter_has_its_tables_name.md). To take them everywhere was the least code, but the tests beside PostgreSQL rightly demand its errors for what is typed.
 - **Functions by identity, or by id?** A view follows the id, so another session's temporary view fails once its function is gone. A scenario keeps nothing from being dropped, and goes by the identity.
 
 ## What is left

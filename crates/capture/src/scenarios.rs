@@ -92,7 +92,8 @@ async fn bind(
         }
     }
     let functions = callees.bindings().into_iter().map(|function| function.name).collect();
-    let calls = Some(Calls { functions: Some(callees.record()), ..Calls::of(&statement, describe).await? });
+    let calls = Calls { makers: call.makers(&statement).await?, ..Calls::of(&statement, describe).await? };
+    let calls = Some(callees.recorded_in(calls));
     Ok(Body::Scenario(NamedScenario { text, names, functions, calls, dates }))
 }
 
@@ -108,7 +109,7 @@ pub(crate) async fn lines_needed(
     let (transaction, mut all) = (&call.transaction, vec![]);
     for name in names {
         let (mut lines, judge) = (vec![], call.judge());
-        let reader = Reader { dates: call.dates, rights: Some(&judge) };
+        let reader = Reader { dates: call.dates, rights: Some(&judge), qualifier: None };
         let WrittenOut { text: what_if, uses } =
             written_out(transaction, WhatIf::default().after(name.clone()), reader).await?;
         call.rest_on(&judge.judge(&uses, Extent::Definitions, &|_| true).await?).await?;
@@ -189,6 +190,13 @@ async fn write_out(
         }
         let found = transaction.find(&name.text).await?.ok_or_else(|| unknown(Kind::Scenario, name))?;
         found.entry.expect(Kind::Scenario).map_err(|error| error.at(name.position))?;
+        if let Some(holder) =
+            what_if.steps().iter().find(|step| std::ptr::eq(&step.target, name)).and_then(|it| it.named_scenario())
+            && let Some(holder) =
+                uses.iter().find(|it| it.entry.kind() == Kind::Scenario && it.entry.table.name == holder)
+        {
+            reader.check_maker(&found.entry, &holder.entry).await.map_err(|error| error.at(name.position))?;
+        }
         transaction.note_read(&name.text);
         uses.add_scenario(found.entry.clone());
         let text = found.entry.scenario_text().expect("it is a scenario");

@@ -12,6 +12,7 @@
 //! knows the arguments' types, so a typed call is given all definitions of its name that could take so many.
 //! A stored text records which one the binder has chosen.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use exact::{Error, Function, Result, Type};
@@ -31,6 +32,7 @@ pub(crate) const CYCLE: &str = "as being defined";
 /// Stands for an overload that cannot be given. It has the signature, and the code, message and hint of the error for calling it.
 pub(crate) const WITHHELD: &str = "as withheld";
 /// Comes before several definitions. It has for each the place of its schema among those that were searched.
+/// Without any, it tells that the call is in a text of format 4.
 pub(crate) const RANKS: &str = "as ranked";
 /// Comes before them in a [trial](crate::Choices). It has the number of the first.
 pub(crate) const TRIAL: &str = "as tried";
@@ -170,10 +172,10 @@ impl Signature {
         format!("{}({}, {body}{})", quote(DEFINITION), self.heading(name), ", NULL".repeat(self.defaults()))
     }
 
-    /// A query that needs all that a function with this signature gives, for arguments that are no constants.
-    pub fn call_of(&self, name: &str) -> String {
+    /// A query that needs all that a function with this signature gives, for so many arguments that are no constants.
+    pub fn call_of(&self, name: &str, count: usize) -> String {
         let row = self.parameters.iter().map(|parameter| format!(", NULL::{}", parameter.ty.name())).join("");
-        let arguments = (0..self.parameters.len()).map(|at| format!("given.column{}", at + 2)).join(", ");
+        let arguments = (0..count).map(|at| format!("given.column{}", at + 2)).join(", ");
         let name = crate::quote_with_schema(name);
         format!("SELECT result.* FROM (VALUES (1{row}), (2{row})) AS given, {name}({arguments}) AS result")
     }
@@ -314,6 +316,19 @@ pub fn without_definitions(text: String) -> String {
     }
     let is_kept = |(_, at): &(char, u32)| !spans.iter().any(|span| span.contains(at));
     text.chars().zip(1..).filter(is_kept).map(|it| it.0).collect()
+}
+
+/// A text in which the definitions that start at these positions give way to others.
+pub(crate) fn with_definitions_replaced(text: &str, others: &BTreeMap<u32, String>) -> Result<String> {
+    let (tokens, mut replacements) = (raw_tokens(text)?, vec![]);
+    for (at, first) in tokens.iter().enumerate() {
+        if let Some(other) = others.get(&start(first.span))
+            && let Some(length) = closing_parenthesis(&tokens[at + 1..])
+        {
+            replacements.push((start(first.span)..tokens[at + 1 + length].span.end.column as u32, other.clone()));
+        }
+    }
+    Ok(Rewritten::of_spans(text, replacements).text)
 }
 
 /// Each with the comma after it.

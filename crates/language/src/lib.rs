@@ -14,6 +14,7 @@ mod constraint;
 mod declaration;
 mod external;
 mod function;
+mod late_names;
 mod limits;
 mod mention;
 mod name_list;
@@ -48,6 +49,7 @@ pub use function::{
     CreateFunction, FunctionCall, FunctionParameter, Returns, Signature, function_name, identity_of_texts, is_built_in,
     is_hidden_by_built_in, is_identity, ranks, split_at_defaults, trial, without_definitions,
 };
+pub use late_names::LateNames;
 pub use mention::{Mention, Qualifier, Rewritten, Role};
 pub use name_list::split_names;
 pub use parse::{

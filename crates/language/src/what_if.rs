@@ -362,7 +362,7 @@ impl Step {
         }
     }
 
-    fn is_use(&self) -> bool {
+    pub(crate) fn is_use(&self) -> bool {
         matches!(self.verb, Verb::Scenario)
     }
 

@@ -18,11 +18,11 @@ use bytes::Bytes;
 use cluster::{Change, Cluster, Decision, Draft, Error, Names, Result, Snapshot, Write};
 use futures::{FutureExt, StreamExt, stream};
 use lake::files::Stores;
-use tables::{Entry, Kind, Note, decode, encode, to_cluster};
+use tables::{Entry, Kind, Note, Transaction, decode, encode, to_cluster};
 
 use crate::identities::Others;
 use crate::nanoseconds::Units;
-use crate::{Describer, Means, calls, captures, steps, stop_here, v1};
+use crate::{Means, callees, calls, captures, steps, stop_here, v1};
 
 const KEPT: &str = "whatif.format1.";
 /// So many fit in one proposal, however long they are.
@@ -37,20 +37,41 @@ pub(crate) async fn migrate(cluster: &Cluster, means: &Means) -> Result<()> {
 /// What is left to do once no entry is of format 1.
 pub(crate) async fn complete(cluster: &Cluster, means: &Means) -> Result<()> {
     review_captures(cluster, &means.stores).await?;
-    record_calls(cluster, means.describer).await
+    fail::fail_point!("migrate::calls", |_| Err(Error::Unreachable("a failpoint was reached".into())));
+    for step in [Step::Questions, Step::Candidates, Step::Choices] {
+        record_in_texts(cluster, means, step).await?;
+    }
+    Ok(())
 }
 
-async fn record_calls(cluster: &Cluster, describer: Describer) -> Result<()> {
-    fail::fail_point!("migrate::calls", |_| Err(Error::Unreachable("a failpoint was reached".into())));
-    let names = cluster.fresh_names(|_| true).await?;
+/// What is recorded in stored texts. Each step needs the one before to have been taken for all of them.
+#[derive(Clone, Copy)]
+enum Step {
+    Questions,
+    Candidates,
+    Choices,
+}
+
+async fn record_in_texts(cluster: &Cluster, means: &Means, step: Step) -> Result<()> {
+    let (names, transaction) = (cluster.fresh_names(|_| true).await?, Transaction::reading(cluster));
+    transaction.open_fresh().await.map_err(to_cluster)?;
     let manifests = manifests(&names).await?;
     let entries = Vec::from_iter(manifests.iter().filter_map(|(name, old)| Some((name, old, Entry::of(old).ok()?))));
     let mut changes = vec![];
     for (name, old, entry) in &entries {
-        let Some((statement, format)) = calls::unrecorded(entry) else { continue };
-        match calls::recorded(cluster, entry, &statement, format, &*describer(cluster, format)).await {
+        let recorded = match step {
+            Step::Questions if let Some((statement, format)) = calls::unrecorded(entry) => {
+                calls::recorded(cluster, entry, &statement, format, &*(means.describer)(cluster, format)).await
+            }
+            Step::Candidates if callees::lacks_candidates(entry) => callees::with_candidates(&transaction, entry).await,
+            Step::Choices if callees::is_unsettled(entry) => {
+                callees::settled(cluster, &transaction, entry, means.settler).await
+            }
+            _ => continue,
+        };
+        match recorded {
             Ok(entry) => changes.push(((*name).clone(), over_the_same_files(encode(&entry), old))),
-            Err(cause) if cause.is_crash() => {
+            Err(cause) if cause.is_crash() || cause.code == tables::UNREADABLE => {
                 tracing::error!(name, "an entry cannot be migrated, and is kept as it was")
             }
             Err(cause) => return Err(to_cluster(cause)),
@@ -136,7 +157,9 @@ async fn from_format_1(cluster: &Cluster) -> Result<()> {
 /// No I/O in the usual case.
 pub(crate) async fn are_any_old(cluster: &Cluster) -> Result<bool> {
     let manifests = manifests(&cluster.names(|_| false).await?.without_doubts()).await?;
-    let lacks_calls = |manifest| Entry::of(manifest).is_ok_and(|entry| calls::unrecorded(&entry).is_some());
+    let is_due =
+        |it: &Entry| calls::unrecorded(it).is_some() || callees::lacks_candidates(it) || callees::is_unsettled(it);
+    let lacks_calls = |manifest| Entry::of(manifest).is_ok_and(|entry| is_due(&entry));
     Ok(manifests.values().any(|it| is_of_format_1(it) || is_due_for_review(it) || lacks_calls(it)))
 }
 

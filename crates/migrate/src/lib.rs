@@ -11,11 +11,13 @@
 //!
 //! What becomes of the entries of format 1 is a pure function of all of them. They are read as the frozen records of
 //! [`v1`], pass through the list of `steps`, and `convert` makes the records of today. Those of later formats are read as they
-//! are, and `captures` reviews their captures. Lastly `calls` records the columns of the questions in views and named scenarios.
+//! are, and `captures` reviews their captures. Lastly `calls` records the columns of the questions in views and named scenarios,
+//! and `callees` the functions of all stored texts.
 //!
 //! **To change a stored record** in a way that `format` does not read by itself, freeze its earlier copies as [`v1`] does, and
 //! have those make the new one. **To bind a query otherwise** and keep its meaning, have `captures` carry the stored plan over.
 
+mod callees;
 mod calls;
 mod captures;
 mod convert;
@@ -33,7 +35,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::{Cluster, Config, Names, Result};
-use tables::{Describe, Entry, UNFINISHED_RESTORE};
+use futures::future::BoxFuture;
+use tables::{Callees, Describe, Entry, UNFINISHED_RESTORE};
 use tokio::time::{Instant, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -44,10 +47,14 @@ const SEARCH_EVERY: Duration = Duration::from_secs(60);
 /// Describes what is committed in a cluster, with the columns that a program of this format gave.
 pub type Describer = for<'a> fn(&'a Cluster, u8) -> Box<Describe<'a>>;
 
+/// Has the binder choose the functions of a committed view or function.
+pub type Settler = fn(Cluster, Entry) -> BoxFuture<'static, exact::Result<Callees>>;
+
 /// What a migration needs of the crates above it, and of the node's settings.
 #[derive(Clone)]
 pub struct Means {
     pub describer: Describer,
+    pub settler: Settler,
     /// Where lakes are read.
     pub stores: Arc<lake::files::Stores>,
 }

@@ -265,12 +265,7 @@ async fn drop_broken_views(call: &Call, resolver: Resolver<'_>, new: &Entry) -> 
         if call.transaction.find(&entry.table.name).await?.is_some() {
             call.notice(format!("drop cascades to {} {}", entry.kind(), entry.table.name));
             let names = vec![Name { text: entry.table.name.clone(), position: 1 }];
-            crate::drop::drop(
-                call,
-                resolver,
-                &DropNames { kind: entry.kind(), names, if_exists: false, cascade: true },
-            )
-            .await?;
+            crate::drop::drop(call, &DropNames { kind: entry.kind(), names, if_exists: false, cascade: true }).await?;
         }
     }
     Ok(())

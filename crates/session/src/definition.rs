@@ -133,6 +133,7 @@ pub(crate) async fn create_view(
     };
     let callees = crate::trial::settler(resolver)(query).await?;
     let calls = Calls::of(&callees.text(), &*crate::view_columns::describer(resolver)).await?;
+    let calls = Calls { makers: call.makers(&callees.text()).await?, ..calls };
     let view = View {
         has_lasting_types,
         dates: call.dates,

@@ -18,7 +18,7 @@ use crate::names::{Names, Resolver};
 use crate::outcome::{Description, Outcome};
 use crate::resolve::Resolved;
 use crate::trial::settler;
-use crate::view_columns::{committed_columns, describer};
+use crate::view_columns::describer;
 use crate::{alter, change, date_style, definition, drop, external, purge, query, questions};
 
 /// Checks a statement without running it. It is inside `depth` others.
@@ -422,7 +422,7 @@ async fn carry_out(
             definition::create_schema(call, name, *if_not_exists, owner.as_ref()).await
         }
         Command::Annotate(annotate) => access::annotate(call, annotate).boxed().await,
-        Command::Drop(drop) => drop::drop(call, resolver, drop).boxed().await,
+        Command::Drop(drop) => drop::drop(call, drop).boxed().await,
         Command::Purge(names) => purge::purge(call, loader, scope, names).boxed().await,
         Command::Backup { path } => backup::back_up(call, loader, path).boxed().await.map(Outcome::Rows),
         Command::ShowBackups(path) => backup::list(call, loader, path).boxed().await.map(Outcome::Rows),
@@ -430,7 +430,7 @@ async fn carry_out(
             let restore = backup::Restore::stage(call, loader, path, *number, migrate::restored).boxed().await?;
             purge::take_over_restored(call, restore.purges(), &restore.captures).boxed().await?;
             restore.commit(call).boxed().await?;
-            let means = migrate::Means { describer: committed_columns, stores: resolver.lakes.stores.clone() };
+            let means = crate::trial::means(resolver.lakes.stores.clone());
             migrate::finish_restored(resolver.cluster, &means).boxed().await;
             Ok(Outcome::Done("RESTORE".into()))
         }

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use exact::{Code, Error, Result};
 use language::DropNames;
 use statement::{Call, Role};
-use tables::{Entry, Id, Kind, UNREADABLE, schema_entry, unknown};
+use tables::{Entry, Id, Kind, Transaction, UNREADABLE, schema_entry, unknown};
 
-use crate::names::Resolver;
 use crate::outcome::Outcome;
-use crate::trial;
 
-pub(crate) async fn drop(call: &Call, resolver: Resolver<'_>, drop: &DropNames) -> Result<Outcome> {
+pub(crate) async fn drop(call: &Call, drop: &DropNames) -> Result<Outcome> {
     let kind = drop.kind;
     let mut dropped = vec![];
     for name in &drop.names {
@@ -40,7 +38,7 @@ pub(crate) async fn drop(call: &Call, resolver: Resolver<'_>, drop: &DropNames) 
             Err(error) => return Err(error),
         }
     }
-    let before = Resolver { transaction: &call.transaction.frozen().await?, ..resolver };
+    let before = &call.transaction.frozen().await?;
     dropped.iter().for_each(|(key, _)| call.transaction.remove(key));
     let mut gone = vec![];
     while let Some((name, id)) = dropped.pop() {
@@ -70,11 +68,12 @@ pub(crate) async fn drop(call: &Call, resolver: Resolver<'_>, drop: &DropNames) 
 }
 
 /// Whether a view or a function that depends on a function which is being dropped needs just that overload. Fails if nobody can tell.
-async fn is_called_by(call: &Call, before: Resolver<'_>, (name, id): (&str, Id), dependent: &Entry) -> Result<bool> {
-    if before.transaction.find(name).await?.is_none_or(|found| found.entry.kind() != Kind::Function) {
+async fn is_called_by(call: &Call, before: &Transaction, (name, id): (&str, Id), dependent: &Entry) -> Result<bool> {
+    if before.find(name).await?.is_none_or(|found| found.entry.kind() != Kind::Function) {
         return Ok(true);
     }
-    let callees = trial::callees_of(before, dependent, &call.transaction).await?;
+    let text = &dependent.view().expect("it is a view or a function").query;
+    let callees = before.callees(text, Some(dependent)).await?;
     let calls = Vec::from_iter(callees.that_may_mean(id));
     for candidates in &calls {
         let mut has_another = false;

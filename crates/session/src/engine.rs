@@ -58,7 +58,7 @@ impl Options {
 
     /// What a migration needs on a node with these options.
     pub fn for_migration(&self) -> migrate::Means {
-        migrate::Means { describer: crate::committed_columns, stores: Arc::new(self.stores()) }
+        crate::trial::means(Arc::new(self.stores()))
     }
 
     fn stores(&self) -> lake::files::Stores {

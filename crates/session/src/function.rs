@@ -27,14 +27,7 @@ pub(crate) async fn create(call: &Call, resolver: Resolver<'_>, create: &CreateF
     match &old {
         Some(old) if create.or_replace => {
             call.user.check_may_remove(old, Kind::Function)?;
-            let old_signature = old.signature().expect("it is a function");
-            check_replaces(signature, old_signature)?;
-            // It could take calls from other overloads, in a text that has not recorded each call's.
-            if signature.defaults() > old_signature.defaults() {
-                for caller in call.transaction.views_over(old.id).await? {
-                    trial::callees_of(resolver, &caller, &call.transaction).await?;
-                }
-            }
+            check_replaces(signature, old.signature().expect("it is a function"))?;
         }
         Some(_) => return Err(Error::new(Code::new(b"42723"), format!("function {old_identity} already exists"))),
         None => {
@@ -77,15 +70,10 @@ async fn stored_text(call: &Call, resolver: Resolver<'_>, create: &CreateFunctio
         callees.leave_open(language::split_at_defaults(&query)?.0.chars().count());
     }
     let callees = trial::settled(resolver, callees).await?;
-    let text =
-        View { dates: call.dates, is_written: true, ..call.transaction.view_of(&callees, Calls::default()).await? };
-    let mut captures = vec![];
-    for binding in text.inputs.iter().filter(|_| create.signature.is_quoted).chain(&text.asked) {
-        let found = call.transaction.find_by_id(binding.id, &binding.name).await?;
-        captures.extend(found.filter(|found| found.entry.kind() == Kind::Capture).map(|_| binding.clone()));
-    }
+    let calls = Calls { makers: call.makers(&query).await?, ..Calls::default() };
+    let text = call.transaction.view_of(&callees, calls).await?;
     let inputs = if create.signature.is_quoted { callees.bindings() } else { text.inputs };
-    Ok(View { inputs, asked: captures, ..text })
+    Ok(View { inputs, asked: vec![], dates: call.dates, is_written: true, ..text })
 }
 
 async fn check(call: &Call, resolver: Resolver<'_>, query: &str) -> Result<()> {

@@ -49,8 +49,8 @@ impl<'a> Resolver<'a> {
     }
 
     /// For whom texts are written out. The `judge` is its own.
-    pub fn reader<'r>(&self, judge: &'r Judge<'_>) -> Reader<'r> {
-        Reader { dates: self.dates, rights: self.is_for_client.then_some(judge) }
+    pub fn reader<'r>(&self, judge: &'r Judge<'_>, qualifier: Option<Qualifier<'r>>) -> Reader<'r> {
+        Reader { dates: self.dates, rights: self.is_for_client.then_some(judge), qualifier }
     }
 
     /// For a statement that is only described, at this point.
@@ -226,7 +226,8 @@ impl<'a> Lookup<'a> {
     /// The statements, with the named scenarios among them written out.
     async fn written_out(&mut self, what_if: WhatIf) -> Result<WhatIf> {
         let judge = self.resolver.judge();
-        let written = scenarios::written_out(self.transaction, what_if, self.resolver.reader(&judge)).await?;
+        let written =
+            scenarios::written_out(self.transaction, what_if, self.resolver.reader(&judge, self.qualifier)).await?;
         Ok(self.uses.take_in(written))
     }
 
@@ -313,7 +314,8 @@ impl<'a> Lookup<'a> {
     /// A question with its views written out. That has to come before it is put under a scenario, which its text lacks.
     async fn over_tables(&mut self, question: &Statement) -> Result<Statement> {
         let judge = self.resolver.judge();
-        let written = self.transaction.write_out_asked(&question.text, self.resolver.reader(&judge)).await?;
+        let written =
+            self.transaction.write_out_asked(&question.text, self.resolver.reader(&judge, self.qualifier)).await?;
         let rewritten = self.uses.take_in(written);
         if rewritten.is_changed() { Answer::question(&rewritten.text) } else { Ok(question.clone()) }
     }

@@ -72,9 +72,9 @@ impl Resolved<'_> {
     }
 
     /// Writes out its views and functions.
-    async fn write_out(&mut self, resolver: &Resolver<'_>) -> Result<WrittenOut<()>> {
+    async fn write_out(&mut self, resolver: &Resolver<'_>, qualifier: Option<Qualifier<'_>>) -> Result<WrittenOut<()>> {
         let (Statement { text, command, calls_functions, .. }, judge) = (&*self.qualified, resolver.judge());
-        let written = resolver.transaction.write_out(text, resolver.reader(&judge)).await;
+        let written = resolver.transaction.write_out(text, resolver.reader(&judge, qualifier)).await;
         let WrittenOut { text: rewritten, uses } = written.map_err(without_position)?;
         if rewritten.is_changed() {
             if *calls_functions && matches!(command, Command::CreateTable(_) | Command::AlterTable(_)) {
@@ -160,11 +160,10 @@ impl Resolver<'_> {
             true => (None, None),
             false => (self.transaction.search_path(self.search_path).await?, PathScenario::of(self).await?),
         };
-        let is_trusted = |owner: RoleRef| async move { self.trusts(&owner).await };
         loop {
             let resolved = self.resolve_by(statement, depth, path.as_ref(), scenario.as_ref()).await;
             if let Some(path) = &mut path
-                && Box::pin(path.settle(is_trusted)).await?
+                && Box::pin(self.user.settle(path, self.authority)).await?
             {
                 continue;
             }
@@ -236,7 +235,7 @@ impl Resolver<'_> {
             resolved.kept_text = Some(text.map_err(without_position)?.text);
         }
         if (!names.scope.to_write_out.is_empty() || statement.calls_functions) && depth == 0 {
-            let written = resolved.write_out(self).await?;
+            let written = resolved.write_out(self, qualifier).await?;
             names = Names::of(self, resolved.statement(), qualifier).await.map_err(|error| resolved.blame(error))?;
             names.uses.take_in(written);
         }

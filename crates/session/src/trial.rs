@@ -1,12 +1,18 @@
 //! Binding a text only to learn which functions its calls mean, or whether it can still be bound. See [`Callees`].
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cluster::Cluster;
 use exact::Result;
 use futures::FutureExt;
-use language::{Choices, Command, Statement, quote_with_schema};
+use futures::future::BoxFuture;
+use language::{Choices, Command, Signature, Statement, quote_with_schema};
 use tables::{Body, Callees, Calls, Entry, Settle, Transaction, View};
 
 use crate::dispatch::describe;
 use crate::names::Resolver;
+use crate::view_columns::{Committed, committed_columns, on_a_worker};
 
 /// Under this name a function has no overloads.
 const ALONE: &str = "as called alone";
@@ -41,29 +47,27 @@ pub(crate) async fn settled(resolver: Resolver<'_>, mut callees: Callees) -> Res
     Ok(callees)
 }
 
-/// The callees of a view or a function. If it is of format 4 and has not recorded them, they are settled now and recorded `there`.
-pub(crate) async fn callees_of(resolver: Resolver<'_>, holder: &Entry, there: &Transaction) -> Result<Callees> {
-    let view = holder.view().expect("it is a view or a function");
-    let mut callees = resolver.transaction.callees(&view.query, Some(holder)).await?;
-    if holder.recorded_callees().is_some() {
-        return Ok(callees);
-    }
-    let choices = Choices::default();
-    let tried = with_view(holder, View { query: callees.with_stubs(), ..view.clone() });
-    bind_definition(Resolver { choices: Some(&choices), ..resolver }, tried)
-        .await
-        .map(Some)
-        .or_else(Calls::undescribed)?;
-    callees.keep(&choices);
-    if callees.are_settled() {
-        // A function's binding has no columns, and its name has its types.
-        let relations =
-            view.inputs.iter().filter(|input| !input.columns.is_empty() || !language::is_identity(&input.name));
-        let inputs = relations.cloned().chain(callees.bindings()).collect();
-        let calls = Some(Calls { functions: Some(callees.record()), ..view.calls.clone().unwrap_or_default() });
-        there.put(with_view(holder, View { inputs, calls, is_written: true, ..view.clone() }), vec![]);
-    }
-    Ok(callees)
+/// What a migration needs of the binder.
+pub(crate) fn means(stores: Arc<lake::files::Stores>) -> migrate::Means {
+    migrate::Means { describer: committed_columns, settler: settled_as_committed, stores }
+}
+
+/// The callees of a committed view or function, each as the binder chooses it among those that are recorded.
+fn settled_as_committed(cluster: Cluster, holder: Entry) -> BoxFuture<'static, Result<Callees>> {
+    let settling = async move {
+        let committed = Committed::of(cluster).await?;
+        let (view, choices) = (holder.view().expect("it is a view or a function"), Choices::default());
+        let resolver = Resolver { choices: Some(&choices), ..committed.resolver() };
+        let mut callees = resolver.transaction.callees(&view.query, Some(&holder)).await?;
+        let tried = with_view(&holder, View { query: callees.with_stubs(), ..view.clone() });
+        let defaults = holder.signature().map_or(0, Signature::defaults);
+        for left_out in BTreeSet::from([0, defaults]) {
+            bind_with_defaults(resolver, tried.clone(), left_out).await.map(Some).or_else(Calls::undescribed)?;
+        }
+        callees.keep(&choices);
+        Ok(callees)
+    };
+    on_a_worker(settling.boxed())
 }
 
 fn with_view(holder: &Entry, view: View) -> Entry {
@@ -76,8 +80,13 @@ fn with_view(holder: &Entry, view: View) -> Entry {
 
 /// Binds a view's query or a function's body, as it would be for whoever needs all that it gives.
 pub(crate) async fn bind_definition(resolver: Resolver<'_>, entry: Entry) -> Result<()> {
+    bind_with_defaults(resolver, entry, 0).await
+}
+
+/// The same for a call that leaves out so many arguments.
+async fn bind_with_defaults(resolver: Resolver<'_>, entry: Entry, left_out: usize) -> Result<()> {
     let (query, name) = match entry.signature() {
-        Some(signature) => (signature.call_of(ALONE), signature.identity(ALONE)),
+        Some(signature) => (signature.call_of(ALONE, signature.parameters.len() - left_out), signature.identity(ALONE)),
         None => (format!("SELECT * FROM {}", quote_with_schema(&entry.table.name)), entry.table.name.clone()),
     };
     let seen = resolver.transaction.frozen().await?;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cluster::Cluster;
 use exact::{Dates, Error, Result, Type, Value};
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use language::{Answer, Command, Coordinate, Reading, Statement, WhatIf};
 use statement::{KeyRule, Role, User};
 use tables::{ADMINISTRATOR, Calls, Describe, Described, Entry, Kind, Transaction};
@@ -28,29 +29,12 @@ pub(crate) fn describer(resolver: Resolver<'_>) -> Box<Describe<'_>> {
 }
 
 /// As an administrator would see them in what is committed, with a program of this `format`. It needs no engine, so a migration can use it.
-pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
+pub(crate) fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
     Box::new(move |item| {
         let cluster = cluster.clone();
         let describing = async move {
-            let user = User::new(ADMINISTRATOR, Role::Administrator);
-            let today = Resolver {
-                cluster: &cluster,
-                lakes: &lake::Lakes::new(Default::default(), 0),
-                transaction: &Transaction::reading(&cluster),
-                user: &user,
-                authority: &user,
-                arguments: &[],
-                dates: Dates::default(),
-                search_path: &[],
-                user_schema: None,
-                scenario: None,
-                key_rule: KeyRule::Today,
-                captured_by: None,
-                described_in: None,
-                is_for_client: false,
-                choices: None,
-            };
-            today.transaction.open_fresh().await?;
+            let committed = Committed::of(cluster).await?;
+            let today = committed.resolver();
             // The strings of a call follow its asker's search path.
             let mut paths = vec![vec!["public".to_owned()]];
             let entries = today.transaction.entries().await?;
@@ -70,10 +54,49 @@ pub fn committed_columns(cluster: &Cluster, format: u8) -> Box<Describe<'_>> {
             }
             Ok(columns.map(|columns| Described { columns, tables, has_moved_inside }))
         };
-        // The binder needs a worker's stack.
-        let task = tokio::spawn(scheduler::fail_on_panic(describing.boxed()));
-        task.map(|described| described.unwrap_or_else(|_| Err(Error::crashed()))).boxed()
+        on_a_worker(describing.boxed())
     })
+}
+
+/// The binder needs a worker's stack.
+pub(crate) fn on_a_worker<T: Send + 'static>(binding: BoxFuture<'static, Result<T>>) -> BoxFuture<'static, Result<T>> {
+    tokio::spawn(scheduler::fail_on_panic(binding)).map(|bound| bound.unwrap_or_else(|_| Err(Error::crashed()))).boxed()
+}
+
+/// What is committed, as an administrator sees it.
+pub(crate) struct Committed {
+    cluster: Cluster,
+    lakes: lake::Lakes,
+    transaction: Transaction,
+    user: User,
+}
+
+impl Committed {
+    pub async fn of(cluster: Cluster) -> Result<Committed> {
+        let (transaction, user) = (Transaction::reading(&cluster), User::new(ADMINISTRATOR, Role::Administrator));
+        transaction.open_fresh().await?;
+        Ok(Committed { cluster, lakes: lake::Lakes::new(Default::default(), 0), transaction, user })
+    }
+
+    pub fn resolver(&self) -> Resolver<'_> {
+        Resolver {
+            cluster: &self.cluster,
+            lakes: &self.lakes,
+            transaction: &self.transaction,
+            user: &self.user,
+            authority: &self.user,
+            arguments: &[],
+            dates: Dates::default(),
+            search_path: &[],
+            user_schema: None,
+            scenario: None,
+            key_rule: KeyRule::Today,
+            captured_by: None,
+            described_in: None,
+            is_for_client: false,
+            choices: None,
+        }
+    }
 }
 
 /// An item under each search path and each type of its inputs that fit it.

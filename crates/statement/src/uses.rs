@@ -14,7 +14,7 @@ use exact::{Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use language::{Answer, Privilege, Statement, is_temporary};
-use tables::{Entry, Kind, Rights, RoleRef, Transaction, Use, Uses};
+use tables::{Entry, Kind, Maker, Rights, RoleRef, SearchPath, Transaction, Use, Uses};
 
 use crate::call::Call;
 use crate::user::{Authority, User};
@@ -129,10 +129,31 @@ fn lends_nothing(view: &Entry, denied: Error) -> Error {
     ))
 }
 
+impl User {
+    /// [`SearchPath::settle`], with the schemas that this user may use and the owners that she trusts.
+    pub async fn settle(&self, path: &mut SearchPath, authority: &dyn Authority) -> Result<bool> {
+        let is_trusted = |owner: RoleRef| async move { authority.is_trusted_by(self, &owner).await };
+        path.settle(|schema| self.may(Privilege::Usage, schema), is_trusted).await
+    }
+}
+
 impl Call {
     /// For the user.
     pub fn judge(&self) -> Judge<'_> {
         Judge { transaction: &self.transaction, authority: &*self.authority, askers: std::slice::from_ref(&self.user) }
+    }
+
+    /// See [`tables::Calls::makers`], for a statement that the user is about to store.
+    pub async fn makers(&self, statement: &str) -> Result<Option<Vec<Maker>>> {
+        let Some(mut path) = self.transaction.search_path(&self.settings.search_path(&self.user.name)).await? else {
+            return self.transaction.makers(statement, None).await.map(Some);
+        };
+        loop {
+            let makers = self.transaction.makers(statement, Some(&|mention| path.qualify(mention))).await?;
+            if !self.user.settle(&mut path, &*self.authority).await? {
+                return Ok(Some(makers));
+            }
+        }
     }
 
     /// Has the statement rest on the rights by which these uses were allowed to its user.

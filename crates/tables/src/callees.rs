@@ -9,18 +9,19 @@
 //! b.fee(1)    b.fee(integer)
 //! ```
 //!
-//! A call that the trial does not reach, as one over a sweep's input, keeps all its candidates.
+//! A call that the trial does not reach, as one over a sweep's input, keeps all its candidates. A scenario or a question keeps no column from
+//! being retyped. So a call in one also records what it had to choose from, and is given those again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use exact::{Error, Result};
 use futures::future::BoxFuture;
-use language::{Choices, FunctionCall, Rewritten, function_name, quote_with_schema};
+use language::{Choices, FunctionCall, Kind, Rewritten, function_name, identity_of_texts, quote_with_schema};
 
 use crate::entry::{Body, Entry};
 use crate::functions::in_each_schema;
-use crate::records::{Binding, Id};
+use crate::records::{Binding, Calls, Id, NamedScenario};
 use crate::reference::Mismatch;
 use crate::schemas::schema_entry_of;
 use crate::transaction::Transaction;
@@ -37,25 +38,36 @@ pub struct Callees {
 /// Those of one call, in the order of their schemas.
 pub(crate) struct Candidates {
     pub functions: Vec<Arc<Entry>>,
-    /// Whether PostgreSQL's rules choose among them. Not so in a text of format 4.
-    is_ranked: bool,
+    /// See [`Calls::overloads`].
+    overloads: Vec<Arc<Entry>>,
+    is_of_format_4: bool,
 }
 
 impl Candidates {
+    /// With all that the binder is to choose from.
+    pub fn offered(self) -> Candidates {
+        if self.overloads.is_empty() {
+            self
+        } else {
+            Candidates { functions: self.overloads, overloads: vec![], ..self }
+        }
+    }
+
     /// What comes before their definitions.
     pub fn ranks(&self) -> Option<String> {
         let schemas = Vec::from_iter(self.functions.iter().map(|function| schema_entry_of(&function.table.name)));
         let rank = |own| schemas.iter().take_while(|schema| **schema != own).count();
-        (self.is_ranked && schemas.len() > 1)
-            .then(|| language::ranks(&Vec::from_iter(schemas.iter().copied().map(rank))))
+        match self.is_of_format_4 {
+            true => (!schemas.is_empty()).then(|| language::ranks(&[])),
+            false => (schemas.len() > 1).then(|| language::ranks(&Vec::from_iter(schemas.iter().copied().map(rank)))),
+        }
     }
 }
 
 impl Entry {
-    /// See [`Calls::functions`](crate::Calls::functions).
-    pub fn recorded_callees(&self) -> Option<&BTreeMap<String, Vec<Vec<String>>>> {
-        let calls = if let Body::Scenario(scenario) = &self.body { &scenario.calls } else { &self.view()?.calls };
-        calls.as_ref()?.functions.as_ref()
+    /// Those of a view, a function or a named scenario.
+    pub fn calls(&self) -> Option<&Calls> {
+        if let Body::Scenario(scenario) = &self.body { scenario.calls.as_ref() } else { self.view()?.calls.as_ref() }
     }
 }
 
@@ -91,29 +103,46 @@ impl Transaction {
 
     /// So many calls of the same name come before this one.
     async fn candidates_of(&self, call: &FunctionCall, earlier: usize, holder: Option<&Entry>) -> Result<Candidates> {
-        let mut functions = vec![];
+        let mut candidates = Candidates { functions: vec![], overloads: vec![], is_of_format_4: false };
         if let Some(holder) = holder {
-            let Some(recorded) = holder.recorded_callees() else {
-                return Ok(Candidates { functions: self.functions_as_stored(call, holder).await?, is_ranked: false });
+            let Some((calls, chosen)) = holder.calls().and_then(|calls| Some((calls, calls.functions.as_ref()?)))
+            else {
+                return Err(crate::calls::still_being_migrated(holder));
             };
-            for identity in recorded.get(call.bare_name()).and_then(|calls| calls.get(earlier)).into_iter().flatten() {
-                let function = self.recorded_function(identity, holder).await?;
-                functions.push(function.ok_or_else(|| Mismatch::Gone.of_function(identity, holder))?);
+            let own = |record: &BTreeMap<String, Vec<Vec<String>>>| {
+                record.get(call.bare_name()).and_then(|calls| calls.get(earlier)).cloned().unwrap_or_default()
+            };
+            for identity in own(chosen) {
+                match self.recorded_function(&identity, calls, holder).await? {
+                    none if none.is_empty() => return Err(Mismatch::Gone.of_function(&identity, holder)),
+                    functions => candidates.functions.extend(functions),
+                }
             }
+            for identity in own(&calls.overloads) {
+                candidates.overloads.extend(self.recorded_function(&identity, calls, holder).await?);
+            }
+            candidates.is_of_format_4 = calls.is_of_format_4;
         }
-        if functions.is_empty() {
-            functions = self.functions_for(call).await?;
+        if candidates.functions.is_empty() {
+            candidates.functions = self.functions_for(call).await?;
         }
-        Ok(Candidates { functions, is_ranked: true })
+        Ok(candidates)
     }
 
-    /// A scenario keeps no function from being dropped, and so goes by its types.
-    async fn recorded_function(&self, identity: &str, holder: &Entry) -> Result<Option<Arc<Entry>>> {
-        match (&holder.body, holder.view().and_then(|view| view.inputs.iter().find(|input| input.name == identity))) {
-            (_, Some(input)) => Ok(self.find_by_id(input.id, identity).await?.map(|found| found.entry)),
-            (Body::Scenario(scenario), _) => self.function_known_as(identity, &scenario.functions).await,
-            _ => self.function_known_as(identity, &[]).await,
+    /// What has become of a function that a text has recorded. One that the text does not keep from being dropped goes by its types.
+    /// Where those did not tell `varchar` from `text`, either may be meant.
+    async fn recorded_function(&self, identity: &str, calls: &Calls, holder: &Entry) -> Result<Vec<Arc<Entry>>> {
+        if let Some(input) = holder.view().and_then(|view| view.inputs.iter().find(|input| input.name == identity)) {
+            return Ok(Vec::from_iter(self.find_by_id(input.id, identity).await?.map(|found| found.entry)));
         }
+        let Some((_, id)) = calls.untold.iter().find(|(own, _)| own == identity) else {
+            let found = self.find(identity).await?.map(|found| found.entry);
+            return Ok(Vec::from_iter(found.filter(|entry| entry.kind() == Kind::Function)));
+        };
+        let mut heirs = self.functions_named(function_name(identity)).await?;
+        let has_it = heirs.iter().any(|heir| heir.id == *id);
+        heirs.retain(|heir| if has_it { heir.id == *id } else { identity_of_texts(&heir.table.name) == identity });
+        Ok(heirs)
     }
 }
 
@@ -137,14 +166,15 @@ impl Callees {
 
     /// Leaves each call what the trial has chosen for it, if anything.
     pub fn keep(&mut self, choices: &Choices) {
-        let mut first = 0;
-        for (call, Candidates { functions, .. }) in &mut self.calls {
+        let (mut first, is_scenario) = (0, self.text.starts_with(&NamedScenario::statement("")));
+        for (call, Candidates { functions, overloads, .. }) in &mut self.calls {
             let numbered = functions.iter().zip(first..);
             let chosen = Vec::from_iter(numbered.filter(|(_, number)| choices.has(*number)).map(|it| it.0.clone()));
             first += functions.len();
             // A sweep's input may have other types at the points that are not described.
             if !(chosen.is_empty() || (call.name.is_in_question && self.text.contains('$'))) {
-                *functions = chosen;
+                let all = std::mem::replace(functions, chosen);
+                *overloads = if all.len() > 1 && (is_scenario || call.name.is_in_question) { all } else { vec![] };
             }
         }
     }
@@ -167,14 +197,22 @@ impl Callees {
         Rewritten::new(&self.text, settled).text
     }
 
-    /// See [`Calls::functions`](crate::Calls::functions).
-    pub fn record(&self) -> BTreeMap<String, Vec<Vec<String>>> {
-        let mut record = BTreeMap::<_, Vec<_>>::new();
-        for (call, candidates) in &self.calls {
-            let identities = candidates.functions.iter().map(|function| function.table.name.clone());
-            record.entry(call.bare_name().to_owned()).or_default().push(identities.collect());
-        }
-        record
+    /// These calls of the same text, with what it has to record of its functions.
+    pub fn recorded_in(&self, calls: Calls) -> Calls {
+        let record = |functions: fn(&Candidates) -> &[Arc<Entry>]| {
+            let mut record = BTreeMap::<_, Vec<Vec<_>>>::new();
+            for (call, candidates) in &self.calls {
+                let identities = functions(candidates).iter().map(|function| function.table.name.clone());
+                record.entry(call.bare_name().to_owned()).or_default().push(identities.collect());
+            }
+            record
+        };
+        let mut overloads = record(|it| &it.overloads);
+        overloads.retain(|_, calls| calls.iter().any(|call| !call.is_empty()));
+        let all = self.calls.iter().flat_map(|(_, it)| it.functions.iter().chain(&it.overloads));
+        let untold = all.filter(|it| it.has_untold_texts()).map(|it| (it.table.name.clone(), it.id));
+        let untold = BTreeMap::from_iter(untold).into_iter().collect();
+        Calls { functions: Some(record(|it| &it.functions)), overloads, untold, ..calls }
     }
 
     /// Each function once.

@@ -8,7 +8,7 @@ use exact::{Code, Error, Result, Type};
 use futures::future::BoxFuture;
 use language::{AsStored, CallSite};
 
-use crate::entry::{Body, Entry};
+use crate::entry::Entry;
 use crate::records::{Binding, BoundColumn, Calls, Id};
 use crate::transaction::Transaction;
 
@@ -42,6 +42,11 @@ impl Calls {
     }
 }
 
+pub(crate) fn still_being_migrated(holder: &Entry) -> Error {
+    Error::new(Code::new(b"55000"), format!("\"{}\" is still being migrated", holder.table.name))
+        .with_hint("Try again in a moment, in a new transaction. If this lasts, the controller's log says why.")
+}
+
 fn whole(table: &Entry) -> Binding {
     let columns = table.column_ids().map(|(name, id)| BoundColumn { name: name.to_owned(), id, is_used: true });
     Binding { name: table.table.name.clone(), id: table.id, columns: columns.collect() }
@@ -50,20 +55,13 @@ fn whole(table: &Entry) -> Binding {
 impl Transaction {
     /// The calls in the `statement` of a view or a named scenario, with the columns that they had.
     pub(crate) async fn calls_as_stored(&self, holder: &Entry, statement: &str) -> Result<Vec<(CallSite, AsStored)>> {
-        let calls = match &holder.body {
-            Body::View(view) => view.calls.as_ref(),
-            Body::Scenario(scenario) => scenario.calls.as_ref(),
-            _ => None,
-        };
+        let calls = holder.calls();
         // Only the migration, which has no user, reads such a text.
         if calls.is_none_or(|calls| calls.is_of_format_1)
             && !self.user.is_empty()
             && !CallSite::all_within(statement)?.is_empty()
         {
-            return Err(Error::new(Code::new(b"55000"), format!("\"{}\" is still being migrated", holder.table.name))
-                .with_hint(
-                    "Try again in a moment, in a new transaction. If this lasts, the controller's log says why.",
-                ));
+            return Err(still_being_migrated(holder));
         }
         let Some(calls) = calls.filter(|calls| !calls.columns.is_empty()) else { return Ok(vec![]) };
         let mut all = vec![];

@@ -3,17 +3,22 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use exact::{Code, Error, Result};
+use exact::{Code, Error, Result, Type};
 use language::{FunctionCall, Kind, Name, Signature, function_name, identity_of_texts, in_schema};
 
 use crate::entry::{Body, Entry};
-use crate::reference::Mismatch;
 use crate::transaction::Transaction;
 
 impl Entry {
     /// Absent unless it is a function's.
     pub fn signature(&self) -> Option<&Signature> {
         if let Body::Function(signature, _) = &self.body { Some(signature) } else { None }
+    }
+
+    /// Whether it is a function that takes texts, and has not recorded which of them are `varchar`s.
+    pub fn has_untold_texts(&self) -> bool {
+        let takes_texts = |it: &Signature| it.parameters.iter().any(|parameter| parameter.ty.innermost() == Type::Text);
+        self.signature().is_some_and(|signature| takes_texts(signature) && !signature.tells_varchars())
     }
 }
 
@@ -71,41 +76,13 @@ impl Transaction {
     }
 
     /// Those that a call could mean, whatever the types of its arguments, in the order of their schemas.
-    pub(crate) async fn functions_for(&self, call: &FunctionCall) -> Result<Vec<Arc<Entry>>> {
+    pub async fn functions_for(&self, call: &FunctionCall) -> Result<Vec<Arc<Entry>>> {
         let mut functions = vec![];
         for name in in_each_schema(&call.name.name) {
             functions.extend(self.functions_named(&name).await?);
         }
         functions.retain(|entry| entry.signature().is_some_and(|signature| signature.takes(call.arguments)));
         Ok(functions)
-    }
-
-    /// The same for a call in a text of format 4, which keeps to all those that there were for any of its calls.
-    pub(crate) async fn functions_as_stored(&self, call: &FunctionCall, holder: &Entry) -> Result<Vec<Arc<Entry>>> {
-        let mut functions = self.functions_for(call).await?;
-        if let Body::Scenario(scenario) = &holder.body {
-            // It keeps none from being dropped, and so goes by their types. Another must not take the place of one that is gone.
-            let mut known = vec![];
-            for identity in scenario.functions.iter().filter(|it| function_name(it) == call.name.name) {
-                let now = self.function_known_as(identity, &scenario.functions).await?;
-                known.push(now.ok_or_else(|| Mismatch::Gone.of_function(identity, holder))?.id);
-            }
-            functions.retain(|function| known.is_empty() || known.contains(&function.id));
-        } else if functions.iter().any(|function| holder.reads(function.id)) {
-            functions.retain(|function| holder.reads(function.id) || holder.id == function.id);
-        }
-        Ok(functions)
-    }
-
-    /// The function that a scenario has recorded by this identity, among `all` of its own. One that had not recorded its `varchar`s
-    /// gets them into its name when it is replaced.
-    pub(crate) async fn function_known_as(&self, identity: &str, all: &[String]) -> Result<Option<Arc<Entry>>> {
-        if let Some(found) = self.find(identity).await?.filter(|found| found.entry.kind() == Kind::Function) {
-            return Ok(Some(found.entry));
-        }
-        let mut heirs = self.functions_named(function_name(identity)).await?;
-        heirs.retain(|it| identity_of_texts(&it.table.name) == identity && !all.contains(&it.table.name));
-        Ok(heirs.pop().filter(|_| heirs.is_empty()))
     }
 }
 

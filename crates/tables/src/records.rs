@@ -132,7 +132,6 @@ pub struct View {
     /// The tables, views and captures that it reads, and that cannot be dropped without it.
     pub inputs: Vec<Binding>,
     /// What its questions in parentheses name, and the captures that it names under a scenario. These can.
-    /// A function has here the captures that it looks up by name, as they were when it was made.
     pub asked: Vec<Binding>,
     /// What reading it gives, if a migration could not tell what it meant.
     pub refusal: Option<exact::Error>,
@@ -157,7 +156,7 @@ pub struct NamedScenario {
     /// As written, in their parentheses, but that a bare name is one of the schema `public`.
     pub text: String,
     pub names: Vec<Binding>,
-    /// Those that its calls could mean, each by its name with its types.
+    /// Those that its calls mean, each by its name with its types.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub functions: Vec<String>,
     /// Absent until one of an earlier format has been migrated.
@@ -180,9 +179,29 @@ pub struct Calls {
     #[serde(default)]
     pub is_of_format_1: bool,
     /// For each bare name and each call of it in turn, the identity of the function that the call means. It has several if the binder could
-    /// not choose yet, and none if it is looked up at each use. Absent for a text of format 4, which has only one list for all its calls.
+    /// not choose yet, and none if it is looked up at each use. Absent until a text of an earlier format has been migrated.
     #[serde(default)]
     pub functions: Option<BTreeMap<String, Vec<Vec<String>>>>,
+    /// In the same way, all that each call in a scenario or a question had to choose from. It chooses among those again if a column is retyped.
+    #[serde(default)]
+    pub overloads: BTreeMap<String, Vec<Vec<String>>>,
+    /// Those of all these functions whose identities do not tell a `varchar` from a `text`.
+    #[serde(default)]
+    pub untold: Vec<(String, Id)>,
+    /// Whether the text is of format 4 or earlier, and so keeps the rules of that time for its calls.
+    #[serde(default)]
+    pub is_of_format_4: bool,
+    /// The captures and scenarios that the text reached when it was stored. Absent until a text of an earlier format has been migrated.
+    #[serde(default)]
+    pub makers: Option<Vec<Maker>>,
+}
+
+/// A capture or a scenario that a stored text has been given by its author, and who has made that.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Maker {
+    pub name: String,
+    pub id: Id,
+    pub owner: crate::RoleRef,
 }
 
 /// What a name in a stored text meant when that was stored.

@@ -4,6 +4,8 @@
 //! `sales.`, so a table can be called `sales` too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 
 use cluster::Names;
@@ -148,6 +150,8 @@ impl Transaction {
             own,
             contested: Mutex::default(),
             settled: BTreeMap::new(),
+            has_choice: AtomicBool::new(false),
+            closed: None,
             is_function: Mutex::default(),
             read,
         };
@@ -174,6 +178,10 @@ pub struct SearchPath {
     contested: Mutex<BTreeSet<String>>,
     /// What such names stand for.
     settled: BTreeMap<String, String>,
+    /// Whether any name could have meant something in more than one schema.
+    has_choice: AtomicBool,
+    /// The schemas that the user may not use. Absent until that is settled.
+    closed: Option<BTreeSet<String>>,
     /// For each committed name that was taken for a function's, whether it is. Absent until that is settled.
     is_function: Mutex<BTreeMap<String, Option<bool>>>,
     /// The transaction's, which depends on the names that were passed over too.
@@ -188,7 +196,9 @@ impl SearchPath {
         let whole = match mention.name.split_once('.') {
             _ if mention.is_bare && is_new => {
                 // A capture cannot be temporary.
-                let schema = self.schemas.iter().find(|it| mention.role != Role::Captured || *it != TEMPORARY_SCHEMA);
+                let schemas =
+                    self.schemas.iter().filter(|it| mention.role != Role::Captured || *it != TEMPORARY_SCHEMA);
+                let schema = self.usable(schemas.map(String::as_str).collect()).first().copied();
                 let none = || Error::new(Code::new(b"3F000"), "no schema has been selected to create in");
                 in_schema(schema.ok_or_else(none)?, &mention.name)
             }
@@ -203,7 +213,7 @@ impl SearchPath {
                 if schemas.is_empty() {
                     return Ok(None);
                 }
-                in_schema(&schemas.join("."), &mention.name)
+                in_schema(&self.usable(schemas).join("."), &mention.name)
             }
             _ if mention.is_bare => self.find(&mention.name),
             // In a named scenario's schema, a capture is found as it would be without.
@@ -222,15 +232,35 @@ impl SearchPath {
         !self.candidates(bare).is_empty()
     }
 
+    /// As in PostgreSQL, a schema that the user may not use is passed over. If all of these are such, they stay, and the error names the right that she lacks.
+    fn usable<'s>(&self, mut schemas: Vec<&'s str>) -> Vec<&'s str> {
+        self.has_choice.fetch_or(schemas.len() > 1, Relaxed);
+        let is_open = |schema: &&str| self.closed.as_ref().is_none_or(|closed| !closed.contains(*schema));
+        if schemas.iter().any(is_open) {
+            schemas.retain(is_open);
+        }
+        schemas
+    }
+
     /// Settles the bare names that were found in several schemas. True if one now means something else than it did.
     ///
     /// Any analyst can make a capture or a scenario in `public`, and must not decide by that what others' statements read.
     /// So what an owner who is not trusted has made comes after all else.
     pub async fn settle<Trust: Future<Output = Result<bool>>>(
         &mut self,
+        may_use: impl Fn(&Entry) -> bool,
         is_trusted: impl Fn(RoleRef) -> Trust,
     ) -> Result<bool> {
         let mut is_changed = false;
+        if self.closed.is_none() && *self.has_choice.get_mut() {
+            let mut closed = BTreeSet::new();
+            for schema in self.schemas.iter().filter(|schema| !self.own.contains_key(&schema_entry(schema))) {
+                let found = Found::readable_among(&self.committed, &schema_entry(schema)).await?;
+                closed.extend(found.filter(|found| !may_use(&found.entry)).map(|_| schema.clone()));
+            }
+            is_changed = !closed.is_empty();
+            self.closed = Some(closed);
+        }
         for (name, is_function) in self.is_function.get_mut().iter_mut().filter(|(_, known)| known.is_none()) {
             let found = Found::readable_among(&self.committed, name).await?;
             *is_function = Some(found.is_none_or(|found| found.entry.kind() == Kind::Function));
@@ -284,7 +314,8 @@ impl SearchPath {
     fn candidates(&self, bare: &str) -> Vec<String> {
         let implied = self.schemas.iter().all(|schema| schema != TEMPORARY_SCHEMA).then_some(TEMPORARY_SCHEMA);
         let schemas = implied.into_iter().chain(self.schemas.iter().map(String::as_str));
-        schemas.map(|schema| in_schema(schema, bare)).filter(|name| self.exists(name)).collect()
+        let with_it = schemas.filter(|schema| self.exists(&in_schema(schema, bare))).collect();
+        self.usable(with_it).into_iter().map(|schema| in_schema(schema, bare)).collect()
     }
 
     fn has_function(&self, name: &str) -> bool {

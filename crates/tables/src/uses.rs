@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use exact::{Dates, Result};
 use futures::future::BoxFuture;
-use language::{Kind, Privilege, Rewritten};
+use language::{Kind, Privilege, Qualifier, Rewritten};
 
 use crate::annotations::RoleRef;
 use crate::entry::Entry;
@@ -88,12 +88,14 @@ pub struct Reader<'a> {
     pub dates: Dates,
     /// Absent if nobody is to run the text, or to see it.
     pub rights: Option<&'a dyn Rights>,
+    /// Gives the names in strings their schemas.
+    pub qualifier: Option<Qualifier<'a>>,
 }
 
 impl Reader<'_> {
     /// For a text that is only compared, or whose columns are wanted.
     pub fn nobody(dates: Dates) -> Reader<'static> {
-        Reader { dates, rights: None }
+        Reader { dates, rights: None, qualifier: None }
     }
 }
 

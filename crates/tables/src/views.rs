@@ -34,7 +34,7 @@ impl Transaction {
         }
         Ok(View {
             has_lasting_types: false,
-            calls: Some(Calls { functions: Some(callees.record()), ..calls }),
+            calls: Some(callees.recorded_in(calls)),
             dates: Default::default(),
             is_written: false,
             inputs: [self.bind(&query, &read).await?, callees.bindings()].concat(),

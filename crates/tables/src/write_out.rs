@@ -211,7 +211,7 @@ impl<'w> Writer<'w> {
             // The questions of a statement that is typed are written out as they are asked.
             let calls = if holder.is_some() { FunctionCall::all_within(text)? } else { FunctionCall::all_in(text)? };
             for (call, candidates) in self.transaction.candidates(calls, holder).await? {
-                let own = self.definitions_for(&call, candidates).await;
+                let own = self.definitions_for(&call, candidates.offered()).await;
                 let own = own.map_err(|error| Error { position: Some(call.name.position()), ..error })?;
                 own.iter().try_for_each(|definition| count(&mut added_bytes, definition, "functions"))?;
                 definitions.extend((!own.is_empty()).then(|| call.given(&own)));
@@ -220,6 +220,13 @@ impl<'w> Writer<'w> {
                 Some(holder) => self.transaction.calls_as_stored(holder, text).await?,
                 None => vec![],
             };
+            if let Some(holder) = holder.filter(|it| it.calls().is_some_and(|calls| !calls.columns.is_empty()))
+                && self.reader.rights.is_some()
+            {
+                for taker in self.transaction.reached_late(text, self.reader.qualifier).await? {
+                    self.reader.check_maker(&taker, holder).await?;
+                }
+            }
             Ok(Rewritten::with_calls(text, replacements, calls, definitions))
         };
         writing.boxed()
@@ -240,29 +247,23 @@ impl<'w> Writer<'w> {
                 return self.named_in_function(mention, holder).await.map(Some);
             }
         }
+        if let Some(holder) = holder.filter(|_| mention.is_read()) {
+            self.check_makers(mention, holder).await?;
+        }
         let found = if mention.is_read() { self.transaction.find(&mention.name).await? } else { None };
         match found.map(|found| found.entry) {
             Some(view) if view.kind() == Kind::View => self.item_of_from(mention, &view).await.map(Some),
-            Some(other) if let Some(holder) = holder => {
-                self.check_maker(&mention.name, &other, holder).await?;
-                self.note(&other, self.is_asked_at(mention)).await.map(|_| None)
-            }
+            Some(other) if holder.is_some() => self.note(&other, self.is_asked_at(mention)).await.map(|_| None),
             _ => Ok(None),
         }
     }
 
-    /// Fails if an analyst has taken a name that the `holder` meant for something else. Anybody can make a capture or a scenario
-    /// under a name that is free for a moment, and must not decide by that what another's text gives.
-    async fn check_maker(&self, name: &str, taker: &Entry, holder: &Entry) -> Result<()> {
-        match self.reader.rights.filter(|_| matches!(taker.kind(), Kind::Capture | Kind::Scenario)) {
-            Some(rights) if !rights.trusts(&holder.owner, &taker.owner).await? => {
-                let (kind, owner) = (taker.kind(), &taker.owner);
-                let hint =
-                    format!("A {kind} of {owner} has that name now. Drop it, or make the {} again.", holder.kind());
-                Err(Mismatch::Gone.of_relation(name, holder).with_hint(hint))
-            }
-            _ => Ok(()),
+    /// Fails if a mention that goes by its name would bring a [stranger's](crate::makers) capture or scenario into the `holder`.
+    async fn check_makers(&self, mention: &Mention, holder: &Entry) -> Result<()> {
+        for taker in self.transaction.reached_by(mention, None).await? {
+            self.reader.check_maker(&taker, holder).await?;
         }
+        Ok(())
     }
 
     /// What a binding's relation is now. Absent if it has been dropped.
@@ -302,7 +303,7 @@ impl<'w> Writer<'w> {
         }
         let found = found.ok_or_else(|| Mismatch::Gone.of_relation(&binding.name, holder))?;
         if found.entry.id != binding.id {
-            self.check_maker(&binding.name, &found.entry, holder).await?;
+            self.reader.check_maker(&found.entry, holder).await?;
             self.check_namesake(mention, binding, &found.entry, holder).await?;
         }
         self.as_bound(mention, binding, &found.entry, holder).await
@@ -359,7 +360,10 @@ impl<'w> Writer<'w> {
         };
         let name = &entry.table.name;
         let under = mention.name.split_once('.').filter(|_| entry.kind() == Kind::Capture && mention.name != *name);
-        if under.is_some() {
+        if let Some((scenario, _)) = under {
+            if let Some(scenario) = self.transaction.find(scenario).await? {
+                self.reader.check_maker(&scenario.entry, holder).await?;
+            }
             self.note(entry, true).await?;
         }
         let item = match under {

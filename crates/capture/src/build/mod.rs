@@ -59,7 +59,9 @@ pub async fn create(
     create: &CreateCapture,
     written: &CreateCapture,
 ) -> Result<Option<Rows>> {
-    if !create.scenarios().is_empty() {
+    if let Some((create, scope)) = without_other_overloads(binder_at(call, scope, &now(call)), create, scope) {
+        return Box::pin(self::create(call, &scope, &create, written)).await;
+    } else if !create.scenarios().is_empty() {
         // As it was sent, for the positions of its errors.
         let declaration = bind(call, scope, create, &now(call))?.declaration;
         let reads = |table: &Entry| scope.stored.contains_key(&table.table.name);
@@ -84,6 +86,20 @@ pub async fn create(
     let made = Made { intent, at: now(call), definition: written.definition() };
     let bound = prepare(call.clone(), scope.clone(), create.clone(), made).await?;
     make(call, vec![bound]).await.map(|()| None)
+}
+
+/// The capture and its tables without what only the overloads read that its calls do not mean. Absent if they read nothing.
+fn without_other_overloads(
+    binder: language::Binder,
+    create: &CreateCapture,
+    scope: &Scope,
+) -> Option<(CreateCapture, Scope)> {
+    let (create, mut scope) = (binder.without_other_overloads(create)?, scope.clone());
+    let read = create.relations();
+    scope.stored.retain(|name, _| read.contains(name));
+    scope.views.retain(|name, _| read.contains(name));
+    scope.answers.retain(|name, _| read.contains(name));
+    Some((create, scope))
 }
 
 /// Drops the classes on tables that the query does not read. They would pin those, which scenarios are to see as they are now.

@@ -13,7 +13,7 @@ use tables::{Entry, Found, Kind, Origin, Reader, Use, WrittenOut};
 
 use super::artefacts::subject;
 use super::own_tables::{OwnTables, dropped};
-use super::{Made, Previous, bind, leave_out, make, now, prepare, try_query};
+use super::{Made, Previous, bind, leave_out, make, now, prepare, try_query, without_other_overloads};
 use crate::commit::{Intent, answering_for, as_its_owners};
 use crate::meaning::has_its_views;
 use crate::stored::{Capture, binder_of};
@@ -70,7 +70,7 @@ async fn by_names(call: &Call, capture: &Entry, origin: &Origin) -> Result<(Crea
     let mut askers = answering_for(call, capture).await?;
     askers.insert(0, User::clone(&call.user));
     let judge = Judge { askers: &askers, ..call.judge() };
-    let reader = Reader { dates: origin.dates, rights: Some(&judge) };
+    let reader = Reader { dates: origin.dates, rights: Some(&judge), qualifier: None };
     let WrittenOut { text: written, uses } = call.transaction.write_out(&origin.definition, reader).await?;
     // Scenarios can change all that a capture reads, so no view lends. The tables are judged with the commit's other terms.
     let allowed = judge.judge(&uses, Extent::Definitions, &|_| true).await;
@@ -78,6 +78,8 @@ async fn by_names(call: &Call, capture: &Entry, origin: &Origin) -> Result<(Crea
     let create = CreateCapture::parse(&written.text)?;
     let mut tables = Scope::default();
     tables.add(&call.transaction, create.relations()).await?;
+    let (create, tables) =
+        without_other_overloads(binder_of(origin, &tables), &create, &tables).unwrap_or((create, tables));
     check_classes_still_matter(origin, &create)?;
     debug_assert!(has_a_use_for_each_relation(origin, &create, &tables, &uses), "a relation is read without a use");
     Ok((create, tables))
@@ -131,26 +133,22 @@ fn check_has_its_seals(origin: &Origin, report: impl FnOnce() -> Result<language
     Ok(())
 }
 
-/// To convert a column's values, the views over it are made again, and may make up for that. Their old queries would not.
+/// To convert a column's values, the views over it and the functions that are given it are made again, and may make up for that.
+/// Their old definitions would not.
 async fn check_views_still_fit(call: &Call, origin: &Origin, tables: &Scope) -> Result<()> {
-    let reads = |text: &str, table: &str| {
-        Result::<_>::Ok(Mention::all_in(text)?.iter().filter(|it| it.is_read() && it.name == table).count())
-    };
+    let words = |text: &str| without_seals(text).replace(&format!("{}, ", language::ranks(&[])), "");
     // In the same words they make up for nothing, though a `*` may have taken a new column.
     let has_its_words = async || {
-        call.transaction
-            .write_out(&origin.definition, Reader::nobody(origin.dates))
-            .await
-            .is_ok_and(|it| without_seals(&it.text.text) == without_seals(&origin.over_tables))
+        let today = call.transaction.write_out(&origin.definition, Reader::nobody(origin.dates)).await;
+        today.is_ok_and(|today| words(&today.text.text) == words(&origin.over_tables))
     };
     for pinned in &origin.tables {
         if tables.stored[&pinned.name].entry.version().is_some_and(|now| now.restructured_in > pinned.number)
-            && reads(&origin.over_tables, &pinned.name)? > reads(&origin.definition, &pinned.name)?
             && !has_its_views(&call.transaction, origin).await?
             && !has_its_words().await
         {
             let message = format!(
-                "\"{}\" has been restructured under other views, which only REFRESH CAPTURE may follow",
+                "\"{}\" has been restructured under other views or functions, which only REFRESH CAPTURE may follow",
                 pinned.name
             );
             return Err(Error::new(Code::new(b"55000"), message));
@@ -204,7 +202,7 @@ pub async fn alter(call: &Call, scope: &Scope, alter: &AlterCapture) -> Result<(
 /// Those of the lines that the capture lacks, with their functions' definitions as the capture's own settings need them.
 async fn new_lines_written_out(call: &Call, origin: &Origin, lines: &[String]) -> Result<Vec<String>> {
     let (definition, judge, mut new) = (CreateCapture::parse(&origin.definition)?, call.judge(), vec![]);
-    let reader = Reader { dates: origin.dates, rights: Some(&judge) };
+    let reader = Reader { dates: origin.dates, rights: Some(&judge), qualifier: None };
     for line in lines.iter().filter(|line| !definition.has_line(line)) {
         // The uses have been judged with the statement.
         let written = call.transaction.write_out(&format!("ALTER CAPTURE c ALLOW ({line})"), reader).await;

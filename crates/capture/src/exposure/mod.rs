@@ -19,7 +19,7 @@ use language::{Action, Change, Class, CreateCapture, Declaration, Domain, Edit, 
 use statement::Call;
 use tables::Entry;
 
-use self::keys::{Link, links};
+use self::keys::{Link, ROWS, links};
 use crate::stored::Capture;
 
 /// Fails if one of the changes picks rows more finely than the user may.
@@ -49,7 +49,8 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
         let joined = |position: Option<usize>| {
             let own =
                 links.iter().filter(move |it| it.own.0 == change.table && position.is_none_or(|at| at == it.own.1));
-            let finer = |it: &Link| first_without_by(declaration, it.other.0, vec![it.other.1]).is_some();
+            let finer =
+                |it: &Link| it.other.1 == ROWS || first_without_by(declaration, it.other.0, vec![it.other.1]).is_some();
             Vec::from_iter(own.filter(|it| finer(it)).map(|it| it.other.0))
         };
         let (table, columns) = (quote_relation(&change.table), &declaration.tables[&change.table].columns);
@@ -58,7 +59,7 @@ pub(crate) async fn check(call: &Call, entry: &Entry, capture: &Capture, changes
                 let name = &columns[*at].name;
                 (Named::Column(name), format!("UPDATE {table} SET {}", quote(name)), joined(Some(*at)))
             })),
-            Edit::Delete { .. } => vec![(Named::Deletion, format!("DELETE FROM {table}"), vec![])],
+            Edit::Delete { .. } => vec![(Named::Deletion, format!("DELETE FROM {table}"), joined(Some(ROWS)))],
             Edit::Insert { .. } => vec![(Named::Insertion, format!("INSERT INTO {table}"), joined(None))],
         };
         for (named, line, joined) in needs {
@@ -197,9 +198,9 @@ pub fn warnings(entry: &Entry) -> Result<Vec<(&str, String)>> {
     for class in declaration.classes.iter().filter(|class| !class.is_combination) {
         let (table, is_insert) = (class.table.as_str(), class.action == Action::Insert);
         let is_named = |position: usize| {
-            let column = Named::Column(&declaration.tables[table].columns[position].name);
+            let column = || Named::Column(&declaration.tables[table].columns[position].name);
             (is_insert || class.settable().contains(&position))
-                && !written.allows_only_wholesale(table, if is_insert { Named::Insertion } else { column })
+                && !written.allows_only_wholesale(table, if is_insert { Named::Insertion } else { column() })
         };
         let joined = links.iter().filter(|link| link.own.0 == table && is_named(link.own.1)).map(|link| link.other.0);
         let warning = format!("but under \"{}\" can have {name} join just a few of its rows", class.text);

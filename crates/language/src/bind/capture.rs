@@ -32,13 +32,12 @@ impl Binder<'_> {
         for line in &create.allow.classes {
             declaration.classes.push(self.class(line)?);
         }
+        // An overload that is not called may name what does not exist.
         for name in create.relations() {
-            let table =
-                self.relations.relation(&name).ok_or_else(|| Error::internal(format!("{name} was not bound")))?;
-            declaration.tables.insert(name, table.clone());
+            declaration.tables.extend(self.relations.relation(&name).map(|table| (name, table.clone())));
         }
         for name in create.select.relations().iter().filter(|_| create.allow.all) {
-            let table = &declaration.tables[name];
+            let Some(table) = declaration.tables.get(name) else { continue };
             let actions = [Action::setting(0..table.columns.len()), Action::Delete, Action::Insert];
             declaration.classes.extend(actions.map(|action| Class::of(table, action, None)));
         }

@@ -50,6 +50,10 @@ struct Definition<'q> {
     /// Why it is withheld.
     refusal: Option<Error>,
     defaults: Vec<&'q ast::Expr>,
+    /// Whether it stands alone, to be checked before it is stored.
+    is_new: bool,
+    /// Whether its call is [tolerated](super::tolerance).
+    is_tolerated: bool,
 }
 
 /// The call that carries a definition, if the argument is one.
@@ -73,13 +77,21 @@ impl<'q> Definition<'q> {
         let (name, signature) = parse::heading(&heading.value.clone().into_string().ok_or_else(malformed)?)?;
         if Name::of_relation(&call.name).text == WITHHELD {
             let refusal = Some(refusal_in(parts).ok_or_else(malformed)?);
-            return Ok(Definition { name, signature, body: None, refusal, defaults: vec![] });
+            return Ok(Definition {
+                name,
+                signature,
+                body: None,
+                refusal,
+                defaults: vec![],
+                is_new: false,
+                is_tolerated: false,
+            });
         }
         let (body, defaults) = (parts.next(), Vec::from_iter(parts));
         if body.is_some() && defaults.len() != signature.defaults() {
             return Err(malformed());
         }
-        Ok(Definition { name, signature, body, refusal: None, defaults })
+        Ok(Definition { name, signature, body, refusal: None, defaults, is_new: false, is_tolerated: false })
     }
 
     /// The parameter that each argument is for, if it can take them.
@@ -95,7 +107,7 @@ impl<'q> Definition<'q> {
         (places.iter().all_unique() && (0..parameters.len()).all(is_filled)).then_some(places)
     }
 
-    /// The rule for definitions that are not ranked, as those of a text that was stored in format 4. It never finds a call ambiguous
+    /// The first rule for definitions that are not ranked, as those of a text that was stored in format 4. It never finds a call ambiguous
     /// that was not so then. It takes the most arguments as they are, then the most to a preferred type, and a quoted literal rather as text.
     fn fit(&self, arguments: &[(Option<&str>, Operand)], places: &[usize]) -> [usize; 4] {
         let mut fit = [0; 4];
@@ -131,15 +143,16 @@ fn malformed() -> Error {
 }
 
 /// Removes the first carrier if it has this name, and gives its arguments.
-fn take_numbers(carriers: &mut Vec<&ast::Function>, name: &str) -> Result<Vec<usize>> {
+fn take_numbers(carriers: &mut Vec<&ast::Function>, name: &str) -> Result<Option<Vec<usize>>> {
     if carriers.first().is_none_or(|first| Name::of_relation(&first.name).text != name) {
-        return Ok(vec![]);
+        return Ok(None);
     }
     let number = |argument: &ast::Expr| match argument {
         ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => digits.parse().ok(),
         _ => None,
     };
-    plain_arguments(name, carriers.remove(0))?.into_iter().map(|it| number(it).ok_or_else(malformed)).collect()
+    let numbers = plain_arguments(name, carriers.remove(0))?.into_iter().map(number);
+    numbers.collect::<Option<_>>().map(Some).ok_or_else(malformed)
 }
 
 /// The error that a [withheld](Signature::withheld) definition has after its heading.
@@ -196,7 +209,10 @@ impl Binder<'_> {
             return Err(super::series::set_outside_from("an expression"));
         }
         let of_arguments = Vec::from_iter(values.iter().flat_map(|value| self.subqueries.stand_ins(value)));
-        let identity = self.may_be_key_of_sets().then(|| {
+        let is_marked =
+            self.may_be_key_of_sets() && !(definition.is_tolerated && self.tolerance.takes_calls_for_bodies);
+        self.tolerance.has_marked_call |= is_marked && definition.is_tolerated;
+        let identity = is_marked.then(|| {
             let names = arguments.iter().filter_map(name_of).map(str::to_owned);
             [name.clone(), format!("{} {values:?}", arguments.len())].into_iter().chain(names).collect()
         });
@@ -229,6 +245,9 @@ impl Binder<'_> {
                     let ty = TextType::declared(definition.signature.result_is_varchar(at));
                     column.columns().into_iter().for_each(|column| binder.declarations.set_text_type(column, ty));
                 }
+                if definition.is_tolerated {
+                    binder.tolerance.results.extend(columns.iter().flat_map(Expr::columns));
+                }
                 let names = match definition.signature.returns {
                     Returns::Table(columns) => columns.into_iter().map(|(name, _)| name).collect(),
                     _ => vec![alias.map_or(definition.name, |alias| alias.name.value.clone())],
@@ -240,7 +259,7 @@ impl Binder<'_> {
 
     /// A definition that stands alone is only checked.
     pub(super) fn checked_definition(&mut self, call: &ast::Function) -> Result<Expr> {
-        let definition = Definition::of(call)?;
+        let definition = Definition { is_new: true, ..Definition::of(call)? };
         let parameters = &definition.signature.parameters;
         (parameters.len() - definition.defaults.len()..parameters.len())
             .try_for_each(|at| self.default_of(&definition, at).map(drop))?;
@@ -253,7 +272,12 @@ impl Binder<'_> {
         let mut carriers = Vec::from_iter(arguments.iter().map_while(definition_in));
         let arguments = &arguments[carriers.len()..];
         let (first_number, ranks) = (take_numbers(&mut carriers, TRIAL)?, take_numbers(&mut carriers, RANKS)?);
-        let definitions: Vec<_> = carriers.into_iter().map(Definition::of).try_collect()?;
+        let is_tolerated = ranks.as_ref().is_some_and(Vec::is_empty) || self.typing.parameters.is_some();
+        let ranks = ranks.unwrap_or_default();
+        let definitions: Vec<_> = carriers.iter().copied().map(Definition::of).try_collect()?;
+        for (carrier, it) in carriers.iter().zip(&definitions) {
+            self.reporter.note_offered(carrier, &it.name, &it.signature);
+        }
         let name = definitions.first().ok_or_else(malformed)?.name.clone();
         let mut given = Vec::<(Option<&str>, Operand)>::new();
         let mut types = vec![];
@@ -284,10 +308,11 @@ impl Binder<'_> {
                 function: (number, places, definition),
             })
         });
-        let mut best = match ranks.is_empty() {
+        let fitting = match ranks.is_empty() {
             true => fitting.max_set_by_key(|Candidate { function: (_, places, it), .. }| it.fit(&given, places)),
-            false => overloads::best(fitting.collect(), &types),
+            false => fitting.collect(),
         };
+        let mut best = overloads::best(fitting, &types);
         let types = || given.iter().map(|(_, operand)| operand.ty().map_or("unknown", Type::name)).join(", ");
         let (number, places, definition) =
             best.pop().map(|it| it.function).ok_or_else(|| no_such_function(&name, &types()))?;
@@ -295,9 +320,11 @@ impl Binder<'_> {
             let error = Error::new(Code::new(b"42725"), format!("function {name}({}) is not unique", types()));
             return Err(error.with_hint("Cast its arguments."));
         }
-        if let (Some(choices), [first]) = (self.choices, &first_number[..]) {
+        if let (Some(choices), Some([first])) = (self.choices, first_number.as_deref()) {
             choices.note(first.saturating_add(number));
         }
+        self.reporter.note_chosen(carriers[number]);
+        let definition = Definition { is_tolerated, ..definition };
         definition.body()?;
         let mut values = vec![];
         for (at, parameter) in definition.signature.parameters.iter().enumerate() {
@@ -356,7 +383,8 @@ impl Binder<'_> {
             around.clone().or_else(|| definition.signature.is_volatile().then(|| definition.name.clone()));
         let names = definition.signature.parameters.iter().map(|parameter| parameter.name.clone()).collect();
         let text_types = definition.signature.parameters.iter().map(|it| TextType::declared(it.is_varchar)).collect();
-        let parameters = Parameters { function: definition.name.clone(), names, values: values.to_vec(), text_types };
+        let (function, is_new) = (definition.name.clone(), definition.is_new);
+        let parameters = Parameters { function, names, values: values.to_vec(), text_types, is_new };
         let bound = self.apart(Some(parameters), clause, bind);
         self.volatility.function = around;
         bound

@@ -62,6 +62,7 @@ mod spelling;
 mod stable;
 mod subquery;
 mod tail;
+mod tolerance;
 mod twin_keys;
 pub(crate) mod types;
 mod typing;
@@ -196,6 +197,7 @@ pub struct Binder<'a> {
     relaxes_all: bool,
     lost: shown::Lost,
     volatility: inline::Volatility,
+    tolerance: tolerance::Tolerance,
     choices: Option<&'a overloads::Choices>,
     reporter: report::Reporter,
 }
@@ -235,6 +237,7 @@ impl<'a> Binder<'a> {
             is_rehearsal: false,
             relaxes_all: false,
             volatility: inline::Volatility::default(),
+            tolerance: tolerance::Tolerance::default(),
             choices: None,
             lost: shown::Lost::default(),
             reporter: report::Reporter::default(),
@@ -332,7 +335,7 @@ impl<'a> Binder<'a> {
 
     /// Binds a whole plan. Recipes only spare some rows an error, so one that they make too large is bound again without.
     fn with_recipes_if_they_fit<T>(&mut self, bind: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
-        let bind = |binder: &mut Self| binder.with_fitting_stand_ins(&bind);
+        let bind = |binder: &mut Self| binder.with_calls_for_bodies_if_needed(|it| it.with_fitting_stand_ins(&bind));
         let (typing, first_switch) = (self.typing.clone(), self.subqueries.first_switch);
         match bind(self) {
             Err(error) if error.code == crate::limits::TOO_COMPLEX && self.builder.has_followed_a_recipe => {

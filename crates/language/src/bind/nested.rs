@@ -149,7 +149,10 @@ impl Binder<'_> {
         Ok(Some(match rest {
             "to" | "build_array" | "build_object" => {
                 let function = if ty == Type::Json && rest == "to" { Function::ToJson } else { Function::named(name)? };
-                let values = self.json_arguments(name, call, ty)?;
+                let values = match if name == "row_to_json" { self.row_of_one_column(call)? } else { None } {
+                    Some(row) => vec![row],
+                    None => self.json_arguments(name, call, ty)?,
+                };
                 let is_array = |value: &Expr| value.ty().member().is_some();
                 match &values[..] {
                     [] if rest != "to" => Expr::quoted(if rest == "build_array" { "[]" } else { "{}" }, ty)?,
@@ -248,6 +251,12 @@ impl Binder<'_> {
             self.scopes.mention(&fields[0].1, start(path[0].span));
             return Ok(fields[0].1.clone());
         }
+        self.object_of_row(path, ty)
+    }
+
+    /// An object of the columns of the relation that has this name.
+    pub(super) fn object_of_row(&mut self, path: &[ast::Ident], ty: Type) -> Result<Expr> {
+        let fields = self.scopes.qualified(path)?.clone();
         let witness = self.scopes.relation(path)?.presence.map(Expr::from);
         let at = start(path[0].span);
         fields.iter().map(|(_, value)| value).chain(&witness).for_each(|value| self.scopes.mention(value, at));

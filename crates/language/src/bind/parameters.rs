@@ -15,6 +15,9 @@ pub(super) struct Parameters {
     pub names: Vec<Option<String>>,
     pub values: Vec<Expr>,
     pub text_types: Vec<TextType>,
+    /// Whether the function is yet to be stored. Only then is a name refused that is a parameter's and a row's, outside a function of JSON.
+    /// So a stored body that has such a name is of format 4, where it meant the parameter.
+    pub is_new: bool,
 }
 
 /// The `n` of a `$n`, which a [body](crate::function::with_named_placeholders) has as a quoted name.
@@ -30,13 +33,14 @@ impl Scopes {
 
     /// If the name means a parameter, the values of those before it, and then its own.
     pub(super) fn parameter(&self, path: &[ast::Ident]) -> Result<Option<(&[Expr], &Expr)>> {
-        let Some(Parameters { function, names, values, .. }) = &self.parameters else { return Ok(None) };
+        let Some(Parameters { function, names, values, is_new, .. }) = &self.parameters else { return Ok(None) };
         let place_of = |name: &ast::Ident| names.iter().position(|own| own.as_ref() == Some(&name.value));
         let place = match path {
             [name] if let Some(number) = number_in(&name.value) => {
                 let unknown = || Error::new(Code::UNKNOWN_PARAMETER, format!("there is no parameter {}", name.value));
                 Some(number.checked_sub(1).filter(|place| *place < values.len()).ok_or_else(unknown)?)
             }
+            [name] if !is_new && self.means_a_row(name) => place_of(name),
             [name] if place_of(name).is_some() && self.means_a_row(name) => {
                 let (function, name) = (crate::quote(function), crate::quote(&name.value));
                 return Err(Error::unsupported(format_args!("the whole row of {name} outside a function of JSON"))

@@ -5,18 +5,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use exact::{Column, Expr, Result};
+use exact::{Code, Column, Error, Expr, Result};
 use sqlparser::ast;
 
 use super::Binder;
 use super::scope::{Columns, Scope, Scopes};
-use crate::{CreateCapture, Name};
+use crate::function::{DEFINITION, with_definitions_replaced};
+use crate::syntax::mentions_in;
+use crate::{CreateCapture, Name, Signature};
 
 #[derive(Debug, Default)]
 pub struct Report {
     relations: BTreeMap<String, Taken>,
     /// Whether a name means an outer query's column, where it could have meant the row of a relation further in.
     pub has_hidden_row: bool,
+    /// The definitions that read a relation, by their positions. Each has what can stand in its place, unless a call has chosen it.
+    overloads: BTreeMap<u32, Option<String>>,
 }
 
 /// What is taken from one relation, in all places that read it.
@@ -94,6 +98,21 @@ impl Reporter {
         merged.for_each(|(_, value)| self.note_value(value));
     }
 
+    /// Notes a definition that a call has been given, by the argument that carries it.
+    pub fn note_offered(&mut self, carrier: &ast::Function, name: &str, signature: &Signature) {
+        let Some(report) = self.report.as_mut().filter(|_| !mentions_in(carrier).is_empty()) else { return };
+        let message = format!("the capture was made with another function than {}", signature.identity(name));
+        let error = Error::new(Code::new(b"55000"), message).with_hint("REFRESH CAPTURE chooses anew.");
+        report
+            .overloads
+            .entry(Name::of_relation(&carrier.name).position)
+            .or_insert(Some(signature.withheld(name, &error)));
+    }
+
+    pub fn note_chosen(&mut self, carrier: &ast::Function) {
+        self.report.iter_mut().for_each(|it| _ = it.overloads.insert(Name::of_relation(&carrier.name).position, None));
+    }
+
     fn note_value(&mut self, value: &Expr) {
         let Some(report) = &mut self.report else { return };
         for (relation, column) in value.columns().iter().filter_map(|column| self.scanned.get(column)) {
@@ -108,5 +127,19 @@ impl Binder<'_> {
         self.reporter.report = Some(Report::default());
         self.capture(create)?;
         Ok(self.reporter.report.unwrap_or_default())
+    }
+
+    /// The capture with only the headings of those overloads that read a relation and that no call means. Absent if it has none, or is faulty.
+    pub fn without_other_overloads(self, create: &CreateCapture) -> Option<CreateCapture> {
+        create.query_text.matches(DEFINITION).nth(1)?;
+        let text = create.definition();
+        let mut own = CreateCapture::parse(&text).ok()?;
+        // That would bind the query again from a text of its own, with other positions.
+        std::sync::Arc::get_mut(&mut own.allow)?.why_not = None;
+        let others = self.report(&own).ok()?.overloads.into_iter().filter_map(|(at, other)| Some((at, other?)));
+        let others = Some(BTreeMap::from_iter(others)).filter(|others| !others.is_empty())?;
+        let CreateCapture { select, query_text, .. } =
+            CreateCapture::parse(&with_definitions_replaced(&text, &others).ok()?).ok()?;
+        Some(CreateCapture { select, query_text, ..create.clone() })
     }
 }

@@ -58,17 +58,8 @@ impl Writer<'_> {
         let Some(Found { entry, .. }) = self.transaction.relation_or_capture(&mention.name).await? else {
             return Ok(quote_with_schema(&mention.name));
         };
-        let is_under_scenario = entry.table.name != mention.name;
-        let mut captures = function.view().into_iter().flat_map(|stored| &stored.asked);
-        if !captures.any(|binding| binding.name == mention.name && binding.id == entry.id) {
-            self.check_maker(&mention.name, &entry, function).await?;
-            if let Some((schema, _)) = mention.name.split_once('.').filter(|_| is_under_scenario)
-                && let Some(scenario) = self.transaction.find(schema).await?
-            {
-                self.check_maker(&mention.name, &scenario.entry, function).await?;
-            }
-        }
-        match is_under_scenario {
+        self.check_makers(mention, function).await?;
+        match entry.table.name != mention.name {
             true => self.note(&entry, true).await.map(|_| quote_with_schema(&mention.name)),
             false => self.item_of_from(mention, &entry).await,
         }

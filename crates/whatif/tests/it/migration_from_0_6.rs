@@ -3,6 +3,7 @@
 use anyhow::Result;
 use bench::Service;
 
+use crate::WHATIF;
 use crate::cluster::await_health;
 use crate::formats::tar;
 use crate::migration::{Archived, formats, run_until};
@@ -70,4 +71,15 @@ fn a_backup_is_restored_whole() -> Result<()> {
     // The first refresh after any restore starts afresh.
     service.connect(0)?.execute("REFRESH CAPTURE by_plan")?;
     check_is_built_on(&service)
+}
+
+/// See `stored-calls.sql`.
+#[test]
+fn stored_texts_keep_their_functions_their_forms_and_their_makers() -> Result<()> {
+    let mut service = Service::start(WHATIF, 1)?;
+    service.wipe(0)?;
+    std::fs::create_dir(service.data(0))?;
+    tar("--extract", &formats().join("stored-calls.tar.gz"), service.data(0))?;
+    service.restart(0)?;
+    bench::golden::run(&service, &formats().join("stored-calls.slt"))
 }

@@ -193,3 +193,81 @@ fn a_drop_takes_no_more_than_postgresqls() {
     assert!(!both.agree("DROP FUNCTION staging.billing.fee(integer)"));
     assert!(both.agree("SELECT billing.fee(1)"));
 }
+
+#[test]
+fn a_scenario_chooses_again_after_a_retyping_and_only_among_what_it_had() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let db = &mut service.connect(0).unwrap();
+    for sql in [
+        "CREATE TABLE t AS SELECT 1 AS n, 'a'::text AS name",
+        "CREATE FUNCTION fee(x integer) RETURNS integer RETURN 10; CREATE FUNCTION fee(x numeric) RETURNS integer RETURN 20",
+        "CREATE FUNCTION label(x text) RETURNS text RETURN 'of text'",
+        "CREATE SCENARIO raised AS (UPDATE t SET n = fee(n))",
+        "CREATE SCENARIO labelled AS (UPDATE t SET name = label(name))",
+        "CREATE VIEW asking AS SELECT * FROM (WHAT IF () SELECT fee(n) FROM t) q",
+        "CREATE FUNCTION fee(x bigint) RETURNS integer RETURN 30",
+        "CREATE FUNCTION label(x varchar) RETURNS text RETURN 'of varchar'; DROP FUNCTION label(text)",
+    ] {
+        db.execute(sql).unwrap();
+    }
+    for (ty, fee) in [("numeric", "20"), ("bigint", "20"), ("integer", "10")] {
+        db.execute(&format!("ALTER TABLE t ALTER n TYPE {ty}")).unwrap();
+        assert_eq!([value(db, "WHAT IF (SCENARIO raised) SELECT n FROM t"), value(db, "TABLE asking")], [fee; 2]);
+    }
+    db.execute("DROP FUNCTION fee(integer) CASCADE").unwrap();
+    for scenario in ["raised", "labelled"] {
+        assert_eq!(refusal(db, &format!("WHAT IF (SCENARIO {scenario}) TABLE t")), "42883");
+    }
+}
+
+#[test]
+fn a_capture_reads_nothing_for_an_overload_that_it_does_not_call() {
+    let service = Service::start(WHATIF, 1).unwrap();
+    let db = &mut service.connect(0).unwrap();
+    for sql in [
+        "CREATE SCHEMA b; SET search_path = public, b; CREATE TABLE t AS SELECT 1 AS n; CREATE CAPTURE total AS TABLE t",
+        "CREATE FUNCTION fee(x integer) RETURNS integer STABLE RETURN x * (SELECT 2 * n FROM t)",
+        "CREATE FUNCTION outer_fee(x integer) RETURNS integer LANGUAGE sql STABLE AS 'SELECT fee(x)'",
+    ] {
+        db.execute(sql).unwrap();
+    }
+    for other in ["b.fee(x integer)", "fee(x text)"] {
+        for (read, before) in [("total", ""), ("other", ""), ("other", "DROP TABLE other")] {
+            db.execute("CREATE TABLE IF NOT EXISTS other (n integer)").unwrap();
+            db.execute(&format!(
+                "CREATE FUNCTION {other} RETURNS integer LANGUAGE sql AS 'SELECT n FROM {read}'; {before}"
+            ))
+            .unwrap();
+            let capture = "CREATE OR REPLACE CAPTURE c AS SELECT fee(n) + outer_fee(n) AS v FROM t WHERE n > 0 ALLOW (ALL; WHY NOT)";
+            for statement in [capture, "REFRESH CAPTURE c"] {
+                db.execute(statement).unwrap();
+                db.execute(if before.is_empty() { "INSERT INTO other VALUES (1)" } else { "SELECT 1" }).unwrap();
+                assert_eq!(
+                    value(db, "SELECT stale::text FROM whatif.captures WHERE name = 'c'"),
+                    "false",
+                    "{other} {read}"
+                );
+                assert_eq!(value(db, "WHAT IF (UPDATE t SET n = 2) TABLE c"), "16");
+            }
+            db.execute(&format!("DROP FUNCTION {other}")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_schema_that_the_user_may_not_use_is_passed_over() {
+    let mut both = Both::start();
+    for sql in [
+        "CREATE ROLE bob; CREATE SCHEMA a; CREATE SCHEMA b; GRANT USAGE, CREATE ON SCHEMA b TO bob",
+        "CREATE FUNCTION a.fee(x integer) RETURNS integer RETURN 1; CREATE FUNCTION b.fee(x numeric) RETURNS integer RETURN 2",
+        "CREATE TABLE a.t AS SELECT 1 AS n; CREATE TABLE b.t AS SELECT 2 AS n; GRANT SELECT ON a.t, b.t TO bob",
+        "SET search_path = a, b; SELECT fee(1), n FROM t",
+        "SET ROLE bob",
+        "SELECT fee(1), n FROM t",
+        "CREATE VIEW his AS SELECT fee(1), n FROM t",
+        "TABLE b.his",
+    ] {
+        assert!(both.agree(sql), "{sql}");
+    }
+    assert!(!both.agree("SELECT a.fee(1)"));
+}

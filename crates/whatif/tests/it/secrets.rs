@@ -135,12 +135,58 @@ fn a_grantee_cannot_choose_the_key_of_any_lookup_in_a_hidden_table() {
         ("pay * (t.id / s.id) * (s.id / t.id)", "salaries s"),
         ("pay", "salaries s, generate_series(t.id, s.id) up, generate_series(s.id, t.id) down"),
         ("pay", "(SELECT pay, row_number() OVER (ORDER BY id) AS place FROM salaries) s WHERE place = t.id"),
+        (
+            "before",
+            "(SELECT k, lag(pay) OVER (ORDER BY id, k) AS before
+              FROM (SELECT id, pay, 0 k FROM salaries UNION ALL SELECT id, NULL, 1 FROM team) u) s WHERE k = 1",
+        ),
+        (
+            "pay",
+            "(SELECT pay FROM (SELECT id, pay FROM salaries UNION ALL SELECT id, 0 FROM team ORDER BY id LIMIT 3) u) s",
+        ),
+        (
+            "pay",
+            "(SELECT s.pay, count(*) n FROM salaries s JOIN salaries u ON u.id <= s.id GROUP BY s.id, s.pay) r WHERE n = t.id",
+        ),
+        (
+            "pay",
+            "(SELECT s.pay, (SELECT sum(1) FROM salaries u WHERE u.id <= s.id) n FROM salaries s) r WHERE n = t.id",
+        ),
+        ("pay", "LATERAL (SELECT pay FROM salaries s ORDER BY (t.id - s.id) * (t.id - s.id) LIMIT 1) x"),
+        (
+            "pay",
+            "(SELECT DISTINCT ON (u.id) pay FROM team u, salaries s ORDER BY u.id, (u.id - s.id) * (u.id - s.id)) x",
+        ),
+        (
+            "pay",
+            "(SELECT pay FROM team u, salaries s GROUP BY s.id, pay HAVING min((u.id - s.id) * (u.id - s.id)) = 0) x",
+        ),
+        ("pay", "(SELECT pay FROM team u, salaries s GROUP BY s.id, pay HAVING sum(u.id - s.id) = 0) x"),
+        ("pay", "(SELECT max(pay - 9999 * (u.id - s.id) * (u.id - s.id)) AS pay FROM team u, salaries s) x"),
+        ("pay", "(SELECT pay, u.id - s.id d FROM team u, salaries s UNION ALL SELECT 0, 1) x WHERE d = 0"),
+        ("pay", "(SELECT pay, sum(u.id) OVER (ORDER BY s.id) n FROM team u, salaries s) x WHERE n = 3"),
+        ("pay * ((t.id - s.id + 1000) / 1000) * ((s.id - t.id + 1000) / 1000)", "salaries s"),
+        ("pay * step", "LATERAL (SELECT pay, floor((t.id - s.id) * 0.001) AS step FROM salaries s) x"),
+        ("pay * ((t.id - s.id) * 0.001 + 0.5)::integer", "salaries s"),
     ] {
         for scenario in ["INSERT INTO team VALUES (3)", "UPDATE team SET id = 3"] {
             assert_eq!(refusal(value, hidden, "ALL", scenario).as_deref(), Some("42501"), "{value} over {hidden}");
         }
     }
     assert_eq!(refusal("round(pay * t.id / 60.0, 2)", "salaries s", "ALL", "UPDATE team SET id = 3"), None);
+    let counted = "salaries s WHERE s.id = (SELECT count(*) FROM team)";
+    for scenario in ["INSERT INTO team VALUES (3)", "DELETE FROM team WHERE id = 1"] {
+        assert_eq!(refusal("pay", counted, "ALL", scenario).as_deref(), Some("42501"));
+    }
+    for (value, hidden) in [
+        ("pay", "(SELECT avg(pay * u.id) AS pay FROM salaries, team u HAVING count(*) > 1) s"),
+        ("pay * 1.2", "(SELECT round(sum(pay * u.id) / count(*), 2) AS pay FROM salaries, team u) s"),
+        ("pay", "(SELECT pay FROM salaries UNION ALL SELECT id FROM team) s WHERE pay > 0"),
+        ("pay", "(SELECT s.id, sum(pay * u.id) AS pay FROM salaries s, team u GROUP BY 1 ORDER BY 1 LIMIT 2) s"),
+        ("pay", "(SELECT sum(sum(pay * u.id)) OVER (ORDER BY s.id) AS pay FROM salaries s, team u GROUP BY s.id) s"),
+    ] {
+        assert_eq!(refusal(value, hidden, "ALL", "UPDATE team SET id = 3"), None, "{value} over {hidden}");
+    }
     let raise = "UPDATE salaries SET pay = pay * 2";
     assert_eq!(refusal("(pays ->> t.id::text)::integer", object, "UPDATE salaries SET pay", raise), None);
 }

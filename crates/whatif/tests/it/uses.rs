@@ -135,6 +135,58 @@ fn an_analyst_takes_no_name_that_a_function_or_its_body_has() {
 }
 
 #[test]
+fn a_stored_text_takes_a_capture_or_a_scenario_only_from_its_first_maker_or_a_trusted_one() {
+    let Company { mut admin, mut ann, mut bob, service: _service } = company(1);
+    let tables = "CREATE TABLE plans AS SELECT 10 AS n; GRANT SELECT ON plans TO ann, bob; CREATE SCHEMA b; GRANT ALL ON SCHEMA b TO PUBLIC";
+    admin.execute(tables).unwrap();
+    admin.execute("CREATE CAPTURE takings AS SELECT sum(n) AS n FROM plans ALLOW (ALL)").unwrap();
+    admin.execute("SET search_path = public, b").unwrap();
+    let make = |maker: &mut Connection, schema: &str, n: u32| {
+        maker.execute(&format!("CREATE SCENARIO spring AS (UPDATE plans SET n = {n})")).unwrap();
+        maker.execute(&format!("CREATE CAPTURE {schema}.source AS SELECT {n} AS n ALLOW (WHY NOT)")).unwrap();
+    };
+    make(&mut ann, "public", 11);
+    let (items, mut questions) = (
+        [
+            "spring.takings",
+            "(WHAT IF (SCENARIO spring) TABLE takings)",
+            "(WHAT IF () TABLE spring.takings)",
+            "what_if('takings', 'SCENARIO spring')",
+            "what_if('takings', 'UPDATE plans SET n = (TABLE source)')",
+            "what_if('source')",
+            "answer('TABLE source')",
+            "answer('TABLE spring.takings')",
+            "answer('SELECT * FROM (WHAT IF () SELECT * FROM what_if(''source'')) q')",
+            "(WHAT IF () SELECT * FROM answer('TABLE source') a)",
+        ],
+        vec!["SELECT expected()".to_owned(), "SELECT quoted()".into(), "TABLE summer.takings".into()],
+    );
+    admin.execute("CREATE FUNCTION expected() RETURNS bigint RETURN (TABLE spring.takings)").unwrap();
+    admin.execute("CREATE FUNCTION quoted() RETURNS bigint LANGUAGE sql AS 'TABLE spring.takings'").unwrap();
+    admin.execute("CREATE SCENARIO summer AS (SCENARIO spring)").unwrap();
+    for (place, item) in items.iter().enumerate() {
+        admin.execute(&format!("CREATE VIEW v{place} AS SELECT n FROM {item} q")).unwrap();
+        admin.execute(&format!("CREATE SCENARIO s{place} AS (UPDATE plans SET n = (SELECT n FROM {item} q))")).unwrap();
+        questions.extend([format!("TABLE v{place}"), format!("WHAT IF (SCENARIO s{place}) TABLE plans")]);
+    }
+    let answers = |admin: &mut Connection, right: Result<&str, &str>| {
+        for question in &questions {
+            let answer = admin.run(question).unwrap();
+            let answer = answer.as_ref().map(|it| it.scalar().unwrap()).map_err(|failure| &*failure.code);
+            assert_eq!(answer, right, "{question}");
+        }
+    };
+    answers(&mut admin, Ok("11"));
+    for (is_bob, schema, right) in
+        [(true, "public", Err("42P01")), (true, "b", Err("42P01")), (false, "public", Ok("12"))]
+    {
+        admin.execute("DROP SCENARIO spring").and_then(|_| admin.execute("DROP CAPTURE source")).unwrap();
+        make(if is_bob { &mut bob } else { &mut ann }, schema, 12);
+        answers(&mut admin, right);
+    }
+}
+
+#[test]
 fn a_function_in_an_insert_sees_the_rows_that_its_transaction_has_inserted() {
     let service = Service::start(WHATIF, 1).unwrap();
     let mut db = service.connect(0).unwrap();
