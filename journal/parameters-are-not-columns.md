@@ -14,7 +14,7 @@ Parameters lie beside the levels of a scope (`language/src/bind/parameters.rs`),
 A new spelling would have told it from a column of that name, but old texts would have needed the old rule too.
 
 A body that compares `id = customer` beside a table `customer` is an error in PostgreSQL, and worked here. We could have kept the parameter wherever we have no use for a row. But `customer::text` and `customer IS NULL` are valid there,
-and mean the row, so that would have kept wrong answers. It is refused, with a hint.
+and mean the row, so that would have kept wrong answers. It is refused, with a hint, when the function is made. A function of 0.6 [keeps the parameter](bugs/upgrade_breaks_a_function_whose_parameter_has_its_tables_name.md).
 
 ## Calls as grouping keys
 

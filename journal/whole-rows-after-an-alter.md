@@ -22,8 +22,28 @@ That deleted the subquery which spelt out a `*` for a stored scenario. A plain `
 The plan was to delete `is_used` and the searches for words altogether. They stay, but for a stored text they no longer decide what is seen. They decide only that a lost column which the text names is an error at once.
 To leave that to the plan too needs each column's type in the record, since `lost + 1` cannot be bound without one, and old records have none.
 
-A typed statement was to be shown today's columns, with former names that answer to a name but not to a `*`. It got less: today's name is now the default, and the former one is kept only where it is written.
+## Former names in what is typed
+
+At first today's name was only the default, and the former one was kept where a search for words found it. [An alias](bugs/alias_gives_a_typed_whole_row_a_columns_former_name.md) fooled that.
+
+| Option | Verdict |
+|---|---|
+| Bind with today's names, and again with a former one after `42703` | A former name in a subquery would silently go to an outer column. |
+| A map from each scanned column to its former name | A `WITH` copies its columns and a union makes new ones, so `SELECT pay FROM (TABLE staff) s` would work only sometimes. |
+| **Former names beside a scope's columns, which a `*` hands on** | Chosen. `columns_written` for statements and `words_if_it_takes` are gone. |
+
+The plan had them in `Shown`. They are in the table's column instead, since `SET` and an `INSERT`'s list look there. A name in doubt needed no rule of its own: it is one column's name and another's former one, and so ambiguous.
+One look at words stays, and can only refuse: where a newer column has taken a former name, a scenario that writes both names probably means the newer one. We had deleted it, and a golden script showed the wrong answer.
+
 A plain typed `UPDATE` still has a whole row without the columns that are newer than the capture. We first meant to fail there, as a `*` does. But `to_jsonb(p) ->> currency` would then stop working after any `ADD COLUMN`,
 and the row that it gets is the pinned version's own.
 
-A view's own whole row still has the columns of then, where PostgreSQL's has those of today. That needs a subquery whose row has other columns than its `*`, and `relaxed_sql` has no way to write one.
+## A view's own whole row
+
+PostgreSQL expands a view's `*` once, and its whole row at each reading. That needs a subquery whose row has other columns than its `*`, which plain SQL lacks. The plan was a flag on `Shown`, but a view's table is written out as text, and a capture keeps that text.
+So the mark is in the text: an alias, which survives printing. The binder reports the table as taken whole, so `PURGE` narrows it as any other, and a grantee's capture gains nothing.
+
+Two things followed. A schedule compares a capture with today's views, and would have stopped at each `ADD COLUMN`; those rows are now narrowed for the comparison.
+And `relaxed_sql` must run on PostgreSQL, so there the subquery gives the row as one more column of JSON, and each `*` is spelt out.
+
+A capture that 0.6 made over such a view after its table was altered has the old keys, as 0.6's manual said. Its text cannot be told from one that a purge has narrowed, so it is not put in doubt.

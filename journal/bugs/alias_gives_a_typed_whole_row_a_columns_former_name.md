@@ -1,6 +1,6 @@
 # A typed scenario's whole row still has a column's former name, if that word is an alias or another relation's column
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,9 @@ wrong too, and in the control as well. Control: the same under another alias.
 
 **Cause.** name_as_typed (tables/src/matching.rs) keeps the former name if the word is in `written` or `carried`, which are searches for words.
 
-**Fix.** None yet.
+**Fix.** A captured table always has the names of today, and the binder knows a former name as a second way to call a column
+(`language/src/bind/former_names.rs`). The searches for words in typed statements are deleted. See [the decision](../whole-rows-after-an-alter.md).
 
-**Test.** `bugs/open/wrong/alias_gives_a_typed_whole_row_a_columns_former_name.py`, which is expected to fail.
+**Test.** `whole_rows::a_typed_whole_row_is_that_of_today_whatever_words_stand_around_it`, beside PostgreSQL.
+
+**Cost.** A whole row has today's key also for a column that the statement calls by its former name, and lacks a dropped column.

@@ -1,6 +1,6 @@
 # A prepared statement's timestamptz literal moves with each SET TIME ZONE
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ on it.
 
 **Cause.** crates/server/src/wire/extended.rs keeps a prepared statement as text, without the zone and DateStyle of its Parse, and binds it at each run.
 
-**Fix.** None yet.
+**Fix.** A prepared query or change keeps the settings of its `Parse`. Under others, its literals are tagged with those, as a view's are.
 
-**Test.** `bugs/open/wrong/prepared_statement_reads_its_literals_again_in_another_zone.py`, which is expected to fail.
+**Test.** `session_zones::a_prepared_statement_keeps_the_instants_that_it_was_prepared_with`.
+
+**Cost.** One more parse after a change of zone. Unlike in PostgreSQL, the instants also outlast DDL on the table.

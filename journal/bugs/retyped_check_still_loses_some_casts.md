@@ -1,6 +1,6 @@
 # A retyped `CHECK` still loses two kinds of cast
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes to writes
 
@@ -8,6 +8,9 @@ Found by: a tester (a model) of the fixes to writes
 
 **Cause.** The casts are derived from the types of an expression's operands and result. An argument's type follows from neither. The cast to `bpchar` is tried, and dropped since the expression is then bound otherwise.
 
-**Fix.** None yet for these. The casts to a wider integer in `coalesce` and to `real` in a list, which the same tester found, are written now.
+**Fix.** A `smallint` is cast to `integer` where the binder takes that and no `bigint`. In a comparison, a `varchar` beside a `character` is cast to that, and a
+`character` beside a `text` to `text`.
 
-**Test.** `bugs/open/wrong/retyped_check_still_loses_some_casts.py`, which is expected to fail.
+**Test.** `retyped_checks::a_retyped_check_admits_the_rows_that_postgresqls_does`, over 68 pairs of a condition and a change.
+
+**Cost.** None.

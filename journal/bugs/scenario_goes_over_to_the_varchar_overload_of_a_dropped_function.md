@@ -1,6 +1,6 @@
 # A named scenario that calls label(text) answers by label(varchar) once its own function is dropped
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of the fixes of overloads and writes (a model)
 
@@ -8,6 +8,8 @@ Found by: a tester of the fixes of overloads and writes (a model)
 
 **Cause.** `function_known_as` (crates/tables/src/functions.rs) takes any f(varchar) for the heir of a recorded f(text), also where both were made today.
 
-**Fix.** None yet.
+**Fix.** A text records which of its functions had not told their `varchar`s. Only those have heirs of another spelling.
 
-**Test.** `bugs/open/wrong/scenario_goes_over_to_the_varchar_overload_of_a_dropped_function.py`, which is expected to fail.
+**Test.** `overloads::a_scenario_chooses_again_after_a_retyping_and_only_among_what_it_had`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A statement's question does not know a column by its captured name
 
-State: open
+State: mended
 Class: refused
 Found by: a tester (a model) of the fixes to questions
 
@@ -8,10 +8,9 @@ Found by: a tester (a model) of the fixes to questions
 
 **Cause.** A question is described and run with the names of today.
 
-**Fix.** None was built. The question is described once, before it is known which captures will ask it, and those may know the column by different names. To show the former name only when it runs is not enough.
+**Fix.** The tables of a statement's question answer to the names of the capture that asks it. A statement that cannot be described with today's names is
+described again with those of all its captures, which also lets a plain subquery with a former name be prepared.
 
-**Way round.** Write today's name.
+**Test.** `whole_rows::a_former_name_is_known_wherever_a_column_can_be_named`.
 
-**Test.** `bugs/open/refused/statements_question_does_not_know_a_columns_former_name.py`.
-
-**Cost.** None.
+**Cost.** As in a plain subquery, a bare former name that another table beside it has too is now ambiguous.

@@ -1,6 +1,6 @@
 # Another session retypes a column under a temporary view, whose `a / b` then gives 0.5 for 0
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,9 @@ Found by: a tester of 0.6 (a model)
 **Cause.** a temporary view is not in the catalog, so `Transaction::views_over` (crates/tables/src/views.rs) and `dependents` (crates/session/src/drop.rs) miss
 it in other sessions. Its bindings have no types, and `functions_as_stored` (crates/tables/src/functions.rs) takes any overload once its own is gone.
 
-**Fix.** None yet.
+**Fix.** A temporary view records its columns' types. One that has been retyped counts as lost, and fails whoever needs it. To refuse the change, as PostgreSQL
+does, every node would have to know every session's views. The part about functions went when a call came to mean one function.
 
-**Test.** `bugs/open/wrong/temporary_view_changes_under_another_sessions_ddl.py`, which is expected to fail.
+**Test.** `whole_rows::a_temporary_view_fails_if_another_session_retypes_a_column_that_it_needs`.
+
+**Cost.** None. The types are not stored.

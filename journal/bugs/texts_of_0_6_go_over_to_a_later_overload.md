@@ -1,6 +1,6 @@
 # After the upgrade, scenarios and defaults of 0.6 still change their function, and a body in a string gets 42725
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of the fixes of overloads and writes (a model)
 
@@ -11,6 +11,9 @@ body in a string that calls label(name) then gets 42725. PostgreSQL answers. 3. 
 **Cause.** 1. `function_known_as` (tables/src/functions.rs) finds the recorded "label(text)" before the heir. 2. `Definition::fit` (language/src/bind/inline.rs)
 knows no varchar. 3, 4. `function::create` (session/src/function.rs) settles only `views_over`, which has neither scenarios nor such functions.
 
-**Fix.** None yet.
+**Fix.** The upgrade records each call's function in all views, functions and scenarios (`migrate/src/callees.rs`), in place of two statements that did so for
+some of them. A function that has not told its `varchar`s is followed by its id. Where the old score ties, PostgreSQL's rules decide.
 
-**Test.** `bugs/long/wrong/texts_of_0_6_go_over_to_a_later_overload.py`, which is expected to fail.
+**Test.** `migration_from_0_6::stored_texts_keep_their_functions_their_forms_and_their_makers`, over a folder that 0.6 made from `formats/stored-calls.sql`.
+
+**Cost.** The upgrade commits each stored text twice, and binds those views and functions that have calls.

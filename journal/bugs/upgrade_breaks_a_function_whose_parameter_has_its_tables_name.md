@@ -1,6 +1,6 @@
 # A function of 0.6 with `FROM customer WHERE id = customer` fails after the upgrade
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of the seals (a model)
 
@@ -12,6 +12,11 @@ when they were made. Control: a function whose parameter has another name. All o
 **Cause.** Scopes::parameter (language/src/bind/parameters.rs) and as_call (spelling.rs) apply to texts that 0.6 stored. The migration says nothing of a text
 that no longer binds.
 
-**Fix.** None yet.
+**Fix.** The three forms are refused only in what is new. A name that is both a parameter's and a row's is refused when a function is made, so a stored body
+that has one means the parameter. The other two are tolerated for a call in a text of 0.6 or in a capture (`language/src/bind/tolerance.rs`). They bind to 0.6's
+plans, so such captures are neither stale nor in doubt.
 
-**Test.** `bugs/long/refused/upgrade_breaks_a_function_whose_parameter_has_its_tables_name.py`, which is expected to fail.
+**Test.** `migration_from_0_6::stored_texts_keep_their_functions_their_forms_and_their_makers`, over a folder that 0.6 made from `formats/stored-calls.sql`.
+
+**Cost.** `CREATE CAPTURE` takes two forms that PostgreSQL refuses, since nothing in a capture's text tells its age. A script that makes such a function or view
+again still has to be changed.

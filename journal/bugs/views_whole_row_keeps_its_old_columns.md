@@ -1,6 +1,6 @@
 # A view's to_jsonb(p) lacks a column that is added later, and has a renamed one under its old key
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,9 @@ the table is altered.
 
 **Cause.** tables/src/write_out.rs writes a view's table out with the columns that it had, which is right for a * and not for a whole row.
 
-**Fix.** None yet.
+**Fix.** It is [the same bug](views_whole_row_misses_later_columns.md).
 
-**Test.** `bugs/open/wrong/views_whole_row_keeps_its_old_columns.py`, which is expected to fail.
+**Test.** `whole_rows::a_views_whole_row_is_that_of_today_and_its_capture_keeps_that_of_then` and
+`relaxed_sql::a_views_row_of_an_altered_table_is_that_of_today`, both beside PostgreSQL.
+
+**Cost.** As there.

@@ -105,7 +105,11 @@ pub(crate) async fn has_its_views(transaction: &Transaction, origin: &Origin) ->
             return Ok(true);
         }
         let kept = query_of(&kept, &tables.scope, origin)?;
-        let is_kept = |text: &str| query_of(text, &tables.scope, origin).is_ok_and(|today| today == kept);
+        // A later column is no change to a view that takes whole rows.
+        let is_kept = |text: &str| {
+            let today = tables.with_rows_narrowed_to(text, &kept.0).and_then(|it| query_of(&it, &tables.scope, origin));
+            today.is_ok_and(|today| today == kept)
+        };
         Ok(is_kept(&today) || is_kept(&over_todays_views(tables.narrowed_to(&origin.definition, &kept.0)?).await?))
     };
     // What cannot be bound is not the query that was captured.

@@ -37,6 +37,7 @@ pub use as_stored::{AsStored, CallSite};
 pub use axis::{Axis, Coordinate, Reading, Ticks};
 pub use bind::naming::{operands_of, unparenthesized};
 pub use bind::overloads::Choices;
+pub use bind::row_of_today::ROW_OF_TODAY;
 pub use bind::types::declared as declared_type;
 pub use bind::{
     Argument, Binder, Declared, Mark, PROPOSED, Relations, Report, Shown, Taken, Traceable, UniqueKey,

@@ -3,6 +3,7 @@
 use exact::{Code, Column, Dates, Error, Result, Type, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::bind::former_names::either;
 use crate::limits::{MAX_COLUMNS, too_complex};
 use crate::{Field, Name};
 
@@ -30,6 +31,9 @@ pub struct TableColumn {
     /// [`TableColumn::default_under`] computes it in each writer's time zone.
     #[serde(default)]
     pub zoned_default: Option<(String, Dates)>,
+    /// By which a scenario may call it too, since a capture does.
+    #[serde(skip)]
+    pub former_names: Vec<String>,
 }
 
 impl Table {
@@ -71,7 +75,9 @@ impl Table {
 
     /// Where the column of this name is.
     pub fn position(&self, name: &Name) -> Result<usize> {
-        self.columns.iter().position(|column| column.name == name.text).ok_or_else(|| {
+        let own = self.columns.iter().position(|column| column.name == name.text);
+        let former = self.columns.iter().position(|column| column.former_names.contains(&name.text));
+        either(&name.text, own, former).map_err(|error| error.at(name.position))?.ok_or_else(|| {
             let message = format!("column \"{}\" of relation \"{}\" does not exist", name.text, self.name);
             Error::new(Code::UNKNOWN_COLUMN, message).at(name.position)
         })
@@ -91,6 +97,7 @@ impl TableColumn {
             unrounded_default: None,
             uncast_default: None,
             zoned_default: None,
+            former_names: Vec::new(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What can be done with a scenario's statements before they are bound.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use sqlparser::ast;
 
 use crate::limits::{MAX_SCENARIO_PARTS, too_complex};
 use crate::syntax::{Inserted, Origin, Step, StepId, Verb, is_input, reads_input, relations_in};
-use crate::{Change, Coordinate, Declaration, Edit, Insert, Mention, Name, Relations, Scenario, Table, WhatIf, quote};
+use crate::{Change, Coordinate, Declaration, Edit, Insert, Name, Relations, Scenario, Table, WhatIf, quote};
 
 impl WhatIf {
     pub fn is_empty(&self) -> bool {
@@ -306,23 +306,6 @@ impl Step {
     /// A whole statement that has it as its scenario, and reads nothing else.
     pub fn in_statement(&self) -> String {
         format!("WHAT IF ({}) VALUES (1)", self.resolved_text.as_ref().unwrap_or(&self.text))
-    }
-
-    /// All its words, if it may take columns of this relation without naming them there: by `*`, `NATURAL` or a list of aliases.
-    pub fn words_if_it_takes(&self, relation: &str) -> Result<Option<BTreeSet<String>>> {
-        let text = self.in_statement();
-        let takes = |it: &Mention| it.name == relation && it.is_read() && !it.is_in_question && it.columns_taken > 0;
-        Ok((self.is_joined && Mention::all_within(&text)?.iter().any(takes)).then(|| crate::identifiers(&text)))
-    }
-
-    /// What may be the names of columns in it, for each of its [names](Step::names) that is a relation's.
-    pub fn columns_written(&self, has_column: crate::HasColumn) -> Result<BTreeMap<String, BTreeSet<String>>> {
-        let text = self.in_statement();
-        let mentions = Mention::all_in(&text)?;
-        Ok(mentions
-            .iter()
-            .map(|it| (it.name.clone(), crate::columns_written(&text, &mentions, &it.name, has_column)))
-            .collect())
     }
 
     /// Its [relations](Step::relations), and the table that it changes.

@@ -134,13 +134,15 @@ pub(crate) async fn create_view(
     let callees = crate::trial::settler(resolver)(query).await?;
     let calls = Calls::of(&callees.text(), &*crate::view_columns::describer(resolver)).await?;
     let calls = Calls { makers: call.makers(&callees.text()).await?, ..calls };
-    let view = View {
+    let mut view = View {
         has_lasting_types,
         dates: call.dates,
         is_written: true,
         ..call.transaction.view_of(&callees, calls).await?
     };
-    if !is_temporary(name) && view.inputs.iter().chain(&view.asked).any(|input| is_temporary(&input.name)) {
+    if is_temporary(name) {
+        call.transaction.note_types_in(&mut view).await?;
+    } else if view.inputs.iter().chain(&view.asked).any(|input| is_temporary(&input.name)) {
         return Err(Error::unsupported("a lasting view over a temporary table").with_hint("Use CREATE TEMPORARY VIEW."));
     }
     let mut entry = Entry::new(call.user.reference(), table, vec![], Body::View(view));

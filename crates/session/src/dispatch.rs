@@ -42,9 +42,15 @@ pub(crate) fn describe_at<'a>(
         let allowed = access::check_definitions(resolver, &resolved.statement().command, &names).await;
         allowed.map_err(|error| resolved.blame(error))?;
         let dates = date_style::dates(resolver.dates, &resolved, &names, depth);
-        describe_resolved(Resolver { dates, ..resolver }, resolved.statement(), names, point, depth)
-            .await
-            .map_err(|error| resolved.blame(error))
+        // A scenario's subqueries and questions are described over the tables of today, and run over each capture's.
+        let renamed = names.scope.renamed.keys().filter(|_| resolver.asked_for.is_empty());
+        let asked_for = &Vec::from_iter(renamed.filter_map(|capture| names.scope.stored.get(capture)).cloned());
+        match describe_resolved(Resolver { dates, ..resolver }, resolved.statement(), names, point, depth).await {
+            Err(_) if !asked_for.is_empty() => {
+                describe_at(Resolver { asked_for, ..resolver }, statement, point, depth).await
+            }
+            described => described.map_err(|error| resolved.blame(error)),
+        }
     };
     describing.boxed()
 }
@@ -59,10 +65,11 @@ pub(crate) async fn describe_resolved(
     if let Some(call) = resolver.captured_by {
         let mut scope = names.scope.clone();
         // What keeps it from those tables is told when it is run, and its rights have been checked.
-        if turn_to_pinned(call, statement, &mut scope, &names.mentioned, &names.what_if).boxed().await.is_ok() {
+        if turn_to_pinned(call, &mut scope, &names.mentioned, &names.what_if).boxed().await.is_ok() {
             names.scope = scope;
         }
     }
+    names.scope.add_former_names(resolver.asked_for);
     questions::describe(resolver, statement, &mut names, point, depth).boxed().await?;
     let Names { scope, mentioned, what_if, .. } = names;
     let mut binder = resolver.binder(&scope, point);
@@ -206,6 +213,7 @@ pub(crate) fn run_inside<'a>(
             scenario: selected,
             key_rule: Default::default(),
             captured_by: call.has_captured_types.then_some(call),
+            asked_for: &[],
             is_for_client: true,
             described_in: Some(call),
             choices: None,
@@ -299,7 +307,7 @@ async fn run_resolved(
     if !names.inner.is_empty() {
         questions::leave_dropped_tables(resolver, &mut names, depth).boxed().await?;
     }
-    let Names { mut scope, mentioned, what_if, inner, of_scenarios, .. } = names;
+    let Names { mut scope, mentioned, what_if, inner, of_scenarios, uses } = names;
     if !matches!(statement.command, Command::Insert(_)) {
         scope.stored.keys().for_each(|name| loader.assert_no_rows_wait_for(name));
     }
@@ -315,7 +323,7 @@ async fn run_resolved(
         external::prepare(call, &mut scope, &mentioned, &statement.command).boxed().await?;
     }
     if !call.captures_around.is_empty() {
-        turn_to_pinned(call, statement, &mut scope, &mentioned, &what_if).boxed().await?;
+        turn_to_pinned(call, &mut scope, &mentioned, &what_if).boxed().await?;
     }
     if let Some(count) = call.only_checks {
         let asked =
@@ -331,6 +339,10 @@ async fn run_resolved(
     if let Command::CreateScenario(create) = &statement.command {
         check_statements(resolver, &create.what_if).boxed().await?;
     }
+    debug_assert!(
+        depth > 0 || resolved.has_a_use_for_all(call, &scope, &uses),
+        "something is read or called without a use"
+    );
     scope.is_in_from = depth > 0;
     let hold = match call.is_held {
         true => Some(call.transaction.hold(scope.stored.values_mut().collect()).boxed().await?),
@@ -359,17 +371,9 @@ async fn run_resolved(
 }
 
 /// Has a question read the tables of the captures around it as those were captured.
-async fn turn_to_pinned(
-    call: &Call,
-    statement: &Statement,
-    scope: &mut Scope,
-    mentioned: &BTreeSet<String>,
-    what_if: &WhatIf,
-) -> Result<()> {
+async fn turn_to_pinned(call: &Call, scope: &mut Scope, mentioned: &BTreeSet<String>, what_if: &WhatIf) -> Result<()> {
     let read = ask::read_beside_captures(scope, mentioned, what_if)?;
-    let texts = what_if.steps().iter().map(|step| step.in_statement()).chain([statement.text.to_string()]);
-    let texts = Vec::from_iter(texts);
-    call.turn_to_pinned(scope, &read, &texts).await
+    call.turn_to_pinned(scope, &read).await
 }
 
 /// The same rows, which can still be read after the commit of a transaction whose tables have no manifest.

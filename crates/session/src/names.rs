@@ -35,6 +35,8 @@ pub(crate) struct Resolver<'a> {
     pub key_rule: statement::KeyRule,
     /// Present inside a question that [has captured types](statement::Call::has_captured_types). Its own are described with those.
     pub captured_by: Option<&'a statement::Call>,
+    /// The captures whose former names of columns a statement is described with.
+    pub asked_for: &'a [tables::Found],
     /// False if the client gets nothing of the statement but its columns, and none of its errors. Then no right is needed.
     pub is_for_client: bool,
     /// Tells whether a right that a block's snapshot has still holds. It may be absent outside a block.

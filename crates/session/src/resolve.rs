@@ -7,7 +7,8 @@ use exact::{Code, Error, Result};
 use language::{
     Command, CreateScenario, CreateView, Mention, Qualifier, Rewritten, Statement, is_temporary, without_definitions,
 };
-use tables::{RoleRef, SearchPath, WrittenOut};
+use statement::{Call, Scope};
+use tables::{RoleRef, SearchPath, Uses, WrittenOut};
 
 use crate::long_names::not_stored;
 use crate::names::{Names, Resolver};
@@ -31,6 +32,15 @@ impl Resolved<'_> {
     /// What is to be bound.
     pub fn statement(&self) -> &Statement {
         self.over_tables.as_ref().unwrap_or(&self.qualified)
+    }
+
+    /// Whether each stored relation and each function that the binder takes for a query was either typed, or has been noted as a use.
+    pub fn has_a_use_for_all(&self, call: &Call, scope: &Scope, uses: &Uses) -> bool {
+        let Some(Statement { command: Command::Select { select, .. }, .. }) = &self.over_tables else { return true };
+        let (typed, named) = (&self.qualified.text, self.qualified.relations());
+        let is_named = |name: &str| named.contains(name) || !scope.stored.contains_key(name);
+        without_definitions(typed.clone()) != *typed
+            || call.binder(scope).report_of(select).ok().is_none_or(|report| uses.account_for(&report, is_named))
     }
 
     /// An error in [`Resolved::statement`], as one in what the client sent.

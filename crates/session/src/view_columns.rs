@@ -92,6 +92,7 @@ impl Committed {
             scenario: None,
             key_rule: KeyRule::Today,
             captured_by: None,
+            asked_for: &[],
             described_in: None,
             is_for_client: false,
             choices: None,

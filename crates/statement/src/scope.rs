@@ -71,8 +71,11 @@ impl Pinned {
         let name = |at| {
             self.shown.iter().find(|it| it.position.as_ref().is_ok_and(|own| *own == at)).map(|it| it.name.clone())
         };
-        let named =
-            |(at, column): (usize, &TableColumn)| TableColumn { name: name(at).unwrap_or_default(), ..column.clone() };
+        let named = |(at, column): (usize, &TableColumn)| TableColumn {
+            name: name(at).unwrap_or_default(),
+            former_names: vec![],
+            ..column.clone()
+        };
         version.columns.iter().enumerate().map(named).collect()
     }
 }
@@ -135,6 +138,13 @@ impl Scope {
             }
         }
         Ok(())
+    }
+
+    /// Has its tables' columns also answer to the names that these captures have for them.
+    pub fn add_former_names(&mut self, captures: &[Found]) {
+        for pinned in captures.iter().filter_map(|capture| capture.entry.origin()).flat_map(|origin| &origin.tables) {
+            self.stored.values_mut().filter(|it| it.entry.id == pinned.id).for_each(|it| pinned.add_former_names(it));
+        }
     }
 
     /// Whether the name is a capture's.
@@ -261,10 +271,12 @@ impl crate::Call {
     }
 
     /// Has those of these tables that the captures around it were made from read at the pinned versions, under the names of today.
-    /// Fails where that cannot be done, since today's rows would mix two versions in one answer. The `texts` are all that reads them.
-    pub async fn turn_to_pinned(&self, scope: &mut Scope, names: &BTreeSet<String>, texts: &[String]) -> Result<()> {
-        let words = BTreeSet::from_iter(texts.iter().flat_map(|text| language::identifiers(text)));
+    /// Fails where that cannot be done, since today's rows would mix two versions in one answer.
+    pub async fn turn_to_pinned(&self, scope: &mut Scope, names: &BTreeSet<String>) -> Result<()> {
         let names = BTreeSet::from_iter(names.iter().map(|name| scope.name_now(name).to_owned()));
+        if self.has_captured_types {
+            scope.add_former_names(&self.captures_around[..1]);
+        }
         if scope.today.is_none() {
             scope.today = Some(Arc::new(scope.clone()));
         }
@@ -304,7 +316,11 @@ impl crate::Call {
             }
             if !scope.pinned.contains_key(name) && (pinned.in_lake.is_some() || !pinned.is(&now.entry)) {
                 let (then, today) = (self.pinned(&capture.entry, &pinned.name).await?, PinnedTable::of(&now.entry));
-                let then = today.expect("it is a table").named_as_captured(then, &words);
+                let mut then = today.expect("it is a table").named_as_captured(then, &BTreeSet::new());
+                for today in now.entry.table.columns.iter().filter(|it| !it.former_names.is_empty()) {
+                    let own = Arc::make_mut(&mut then.entry).table.columns.iter_mut().find(|it| it.name == today.name);
+                    own.into_iter().for_each(|own| own.former_names.clone_from(&today.former_names));
+                }
                 // The statement has been described with the columns of today.
                 let old = &then.entry.table;
                 let position = |column: &TableColumn| {

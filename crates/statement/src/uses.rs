@@ -88,6 +88,10 @@ impl Rights for Judge<'_> {
         self.check_own(used).boxed()
     }
 
+    fn is_own(&self, role: &RoleRef) -> bool {
+        self.askers.iter().all(|asker| !asker.is_administrator() && asker.has(role))
+    }
+
     fn trusts<'a>(&'a self, owner: &'a RoleRef, maker: &'a RoleRef) -> BoxFuture<'a, Result<bool>> {
         let asking = async move {
             let dropped = || User { id: owner.id, ..User::new(&owner.name, crate::Role::Analyst) };

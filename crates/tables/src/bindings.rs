@@ -55,6 +55,7 @@ impl Binding {
             name: name.to_owned(),
             id,
             is_used: place < taken || written.contains(name),
+            ty: None,
         };
         Binding { name: name.to_owned(), id, columns: columns.into_iter().enumerate().map(bound).collect() }
     }

@@ -48,7 +48,8 @@ pub(crate) fn still_being_migrated(holder: &Entry) -> Error {
 }
 
 fn whole(table: &Entry) -> Binding {
-    let columns = table.column_ids().map(|(name, id)| BoundColumn { name: name.to_owned(), id, is_used: true });
+    let columns =
+        table.column_ids().map(|(name, id)| BoundColumn { name: name.to_owned(), id, is_used: true, ty: None });
     Binding { name: table.table.name.clone(), id: table.id, columns: columns.collect() }
 }
 

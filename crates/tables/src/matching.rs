@@ -115,7 +115,7 @@ impl<'a> Candidates<'a> {
         let (mut names, mut shown) = (vec![None; table.columns.len()], vec![None; binding.columns.len()]);
         let columns_now = || now.into_iter().flat_map(Entry::column_ids);
         let (used, others): (Vec<_>, _) = binding.columns.iter().enumerate().partition(|(_, column)| column.is_used);
-        for (at, BoundColumn { name, id, is_used }) in used.into_iter().chain(others) {
+        for (at, BoundColumn { name, id, is_used, .. }) in used.into_iter().chain(others) {
             let place = match columns_now().find(|column| column.0 == name) {
                 Some((_, same)) if same == *id => self.typed(name),
                 namesake => self.stored(name, *id, namesake.is_some() && columns_now().any(|it| it.1 == *id)),
@@ -132,7 +132,9 @@ impl<'a> Candidates<'a> {
                 }
                 Err(error) if *is_used => return Err(error),
                 // No operator is applied to it, so any type will do.
-                Err(error) => Shown { name: name.clone(), ty: Type::Text, not_null: false, position: Err(error) },
+                Err(error) => {
+                    Shown { name: name.clone(), ty: Type::Text, not_null: false, position: Err(error), if_named: None }
+                }
             });
         }
         for ((column, name), candidate) in table.columns.iter_mut().zip(names).zip(&self.all) {
@@ -247,15 +249,9 @@ impl<'a> CapturedTables<'a> {
         Error::new(Code::AMBIGUOUS_COLUMN, message).with_hint("Name the columns, or REFRESH CAPTURE.")
     }
 
-    /// The columns that the table at this place has today, and then the dropped ones that are `written`. Absent if they are just those of
+    /// The columns that the table at this place has today, or else the `holder` of its name. Absent if they are just those of
     /// the captured `table`, which is as [`CapturedTables::name_as_typed`] gives it.
-    pub fn shown(
-        &self,
-        place: usize,
-        table: &Table,
-        holder: Option<&Entry>,
-        written: &BTreeSet<String>,
-    ) -> Option<Vec<Shown>> {
+    pub fn shown(&self, place: usize, table: &Table, holder: Option<&Entry>) -> Option<Vec<Shown>> {
         let (now, columns) = (self.now[place].as_deref().or(holder)?, self.columns(place));
         let places = Vec::from_iter(now.column_ids().map(|(name, id)| columns.successor(name, id)));
         let unmoved = Vec::from_iter((0..table.columns.len()).map(Some));
@@ -267,17 +263,16 @@ impl<'a> CapturedTables<'a> {
             let found =
                 |at: usize| if is_apart(at, column) { Shown { name: column.name.clone(), ..own(at) } } else { own(at) };
             then.map(found).unwrap_or_else(|| {
-                let error = match places.starts_with(&unmoved) {
-                    true => self.newer_error(&column.name, &now.table.name),
-                    false => self.places_error(place),
-                };
-                Shown::of(column, Err(error))
+                let newer = self.newer_error(&column.name, &now.table.name);
+                match places.starts_with(&unmoved) {
+                    true => Shown::of(column, Err(newer)),
+                    false => Shown { if_named: Some(newer), ..Shown::of(column, Err(self.places_error(place))) },
+                }
             })
         });
-        let dropped = (0..table.columns.len()).filter(|at| !places.contains(&Some(*at))).map(own);
         let is_plain =
             places == unmoved && !now.table.columns.iter().enumerate().any(|(at, today)| is_apart(at, today));
-        (!is_plain).then(|| today.chain(dropped.filter(|column| written.contains(&column.name))).collect())
+        (!is_plain).then(|| today.collect())
     }
 
     fn newer_error(&self, column: &str, table: &str) -> Error {
@@ -311,56 +306,36 @@ impl<'a> CapturedTables<'a> {
     /// The error for a change to a [`TableMatch::Namesake`].
     pub fn namesake_error(&self, place: usize) -> Error {
         let (then, now) = self.names(place);
-        self.is_another(AMBIGUOUS_RELATION, &format!("\"{then}\""), now)
-    }
-
-    fn is_another(&self, code: Code, what: &str, now: Option<&str>) -> Error {
         let capture = &self.capture.table.name;
         let other = now.map_or_else(String::new, |now| format!(" The one that it has is now called \"{now}\"."));
-        Error::new(code, format!("{what} is another than capture \"{capture}\" was made from"))
+        Error::new(AMBIGUOUS_RELATION, format!("\"{then}\" is another than capture \"{capture}\" was made from"))
             .with_hint(format!("REFRESH CAPTURE {} makes it read the one of today.{other}", quote_relation(capture)))
     }
 
-    /// The `captured` table at this place, with its columns as statements of today name them in which these are `written`. A renamed column has
-    /// its name of today, also in a whole row, unless only its former one is written or is among the words to which a `*` may be `carried`.
+    /// The `captured` table at this place, with its columns as statements of today name them. Each also answers to the name that it was
+    /// captured by, unless that has plainly passed to another of them.
     ///
-    /// A name is `contested` if it may be another relation's column. It must then be this table's both today and in the
-    /// capture, or in neither, for otherwise a subquery would silently read from the wrong one. If the table has been
-    /// dropped, that of today is the `holder` of its name.
-    pub fn name_as_typed(
-        &self,
-        place: usize,
-        captured: &Table,
-        holder: Option<&Entry>,
-        [written, carried]: [&BTreeSet<String>; 2],
-        contested: &BTreeSet<String>,
-    ) -> Result<Table> {
+    /// Where a newer column has that name, statements that `may_write` the name of today too probably mean the newer one, and are refused.
+    pub fn name_as_typed(&self, place: usize, captured: &Table, may_write: impl Fn(&str) -> bool) -> Table {
         let (columns, mut table) = (self.columns(place), captured.clone());
-        let in_doubt = |name: &str| {
-            let now = columns.captured_as(name).and_then(|position| columns.all[position].now);
-            self.is_another(Code::AMBIGUOUS_COLUMN, &format!("column \"{name}\" of \"{}\"", captured.name), now)
-        };
-        for (position, Candidate { id, captured_as, now }) in columns.all.iter().enumerate() {
-            let keeps_name = match columns.typed(captured_as) {
-                Err(Doubt) if written.contains(*captured_as) => return Err(in_doubt(captured_as)),
-                Ok(Some(meant)) if meant == position => now.is_none_or(|now| {
-                    !written.contains(now) && (written.contains(*captured_as) || carried.contains(*captured_as))
-                }),
-                _ => false,
-            };
-            if !keeps_name {
-                table.columns[position].name = now.map_or_else(|| name_apart(captured_as, *id), str::to_owned);
+        for (position, (column, Candidate { id, captured_as, now })) in
+            table.columns.iter_mut().zip(&columns.all).enumerate()
+        {
+            let meant = columns.typed(captured_as);
+            let is_anothers =
+                self.now[place].iter().flat_map(|it| it.column_ids()).any(|it| it.0 == *captured_as && it.1 != *id);
+            let keeps_name =
+                matches!(meant, Ok(Some(meant)) if meant == position) && !(is_anothers && now.is_some_and(&may_write));
+            match now {
+                Some(now) => column.name = (*now).to_owned(),
+                None if keeps_name => {}
+                None => column.name = name_apart(captured_as, *id),
+            }
+            if *now != Some(*captured_as) && (keeps_name || meant.is_err()) {
+                column.former_names.push((*captured_as).to_owned());
             }
         }
-        let has = |table: &Table, name: &str| table.columns.iter().any(|column| column.name == name);
-        let today = self.now[place].as_deref().or(holder).map_or(&table, |now| &now.table);
-        match contested.iter().find(|name| has(today, name) != has(&table, name)) {
-            Some(name) if has(today, name) && columns.captured_as(name).is_none() => {
-                Err(self.newer_error(name, &today.name))
-            }
-            Some(name) => Err(in_doubt(name)),
-            None => Ok(table),
-        }
+        table
     }
 
     /// The id of a binding's table, or of the one at this place if the binding has gone along to that.

@@ -69,6 +69,16 @@ impl PinnedTable {
         }
         Found { entry: Arc::new(entry), ..version }
     }
+
+    /// Has the columns of its table as that is `today` also answer to the captured names that none has any more.
+    pub fn add_former_names(&self, today: &mut Found) {
+        let free = self.columns.iter().filter(|(name, _)| today.entry.column_ids().all(|now| now.0 != name));
+        let places = free.filter_map(|(name, id)| Some((today.entry.column_ids().position(|now| now.1 == *id)?, name)));
+        for (place, name) in Vec::from_iter(places) {
+            let names = &mut Arc::make_mut(&mut today.entry).table.columns[place].former_names;
+            names.extend((!names.contains(name)).then(|| name.clone()));
+        }
+    }
 }
 
 impl Transaction {

@@ -221,4 +221,7 @@ pub struct BoundColumn {
     pub id: Id,
     /// False if the text is sure not to name it, nor to take it by its place or a `*`. A whole row may have it even so.
     pub is_used: bool,
+    /// Only in a temporary view, which cannot keep another session from retyping the column.
+    #[serde(skip)]
+    pub ty: Option<exact::Type>,
 }

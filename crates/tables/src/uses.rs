@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use exact::{Dates, Result};
 use futures::future::BoxFuture;
-use language::{Kind, Privilege, Qualifier, Rewritten};
+use language::{Kind, Privilege, Qualifier, Report, Rewritten, function_name};
 
 use crate::annotations::RoleRef;
 use crate::entry::Entry;
@@ -65,6 +65,17 @@ impl Uses {
         self.0.push(Use { entry, within: None, is_asked: true });
     }
 
+    /// Whether they account for all that the binder has taken from a text which was written out, beyond the relations that are `named` in it as it was typed.
+    pub fn account_for(&self, report: &Report, is_named: impl Fn(&str) -> bool) -> bool {
+        let names =
+            |kind: fn(Kind) -> bool| self.iter().filter(move |it| kind(it.entry.kind())).map(|it| &it.entry.table.name);
+        let is_called = |bare: &String| {
+            names(|kind| kind == Kind::Function).any(|it| function_name(it).rsplit('.').next() == Some(bare))
+        };
+        report.relations().all(|name| is_named(name) || names(|kind| kind != Kind::Function).any(|it| it == name))
+            && report.functions.iter().all(is_called)
+    }
+
     /// Adds the uses of another part of the statement, and gives that part's text.
     pub fn take_in<Text>(&mut self, part: WrittenOut<Text>) -> Text {
         let first = self.0.len();
@@ -103,6 +114,9 @@ impl Reader<'_> {
 pub trait Rights: Sync {
     /// Fails unless the reader has the right to a use that no view lends.
     fn check<'a>(&'a self, used: &'a Use) -> BoxFuture<'a, Result<()>>;
+
+    /// Whether the role is the reader, or one of her groups.
+    fn is_own(&self, role: &RoleRef) -> bool;
 
     /// Whether what the role `maker` has made may decide what the texts of the role `owner` mean.
     fn trusts<'a>(&'a self, owner: &'a RoleRef, maker: &'a RoleRef) -> BoxFuture<'a, Result<bool>>;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use exact::Result;
-use language::Mention;
+use language::{Kind, Mention};
 
 use crate::callees::Callees;
 use crate::entry::Entry;
@@ -42,6 +42,17 @@ impl Transaction {
             query,
             refusal: None,
         })
+    }
+
+    /// Has a temporary view keep the types that its tables' columns have now. Those of a lake change under any view.
+    pub async fn note_types_in(&self, view: &mut View) -> Result<()> {
+        for input in &mut view.inputs {
+            let found = self.find_by_id(input.id, &input.name).await?;
+            if let Some(table) = found.filter(|it| it.entry.kind() == Kind::Table && it.entry.external().is_none()) {
+                input.columns.iter_mut().zip(&table.entry.table.columns).for_each(|(own, now)| own.ty = Some(now.ty));
+            }
+        }
+        Ok(())
     }
 
     /// The views that have this relation among their inputs.

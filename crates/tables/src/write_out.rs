@@ -14,8 +14,8 @@ use exact::{Code, Dates, Error, Result};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use language::{
-    AsStored, FunctionCall, Kind, Mention, Rewritten, quote, quote_relation, quote_with_schema, string_literal,
-    with_literals_as_stored,
+    AsStored, FunctionCall, Kind, Mention, ROW_OF_TODAY, Rewritten, quote, quote_relation, quote_with_schema,
+    string_literal, with_literals_as_stored,
 };
 use parking_lot::Mutex;
 
@@ -221,10 +221,13 @@ impl<'w> Writer<'w> {
                 None => vec![],
             };
             if let Some(holder) = holder.filter(|it| it.calls().is_some_and(|calls| !calls.columns.is_empty()))
-                && self.reader.rights.is_some()
+                && let Some(rights) = self.reader.rights
             {
                 for taker in self.transaction.reached_late(text, self.reader.qualifier).await? {
-                    self.reader.check_maker(&taker, holder).await?;
+                    // The reader's search path may lead to her own, and a text with a question lends her no right.
+                    if !(taker.table.name.contains('.') && rights.is_own(&taker.owner)) {
+                        self.reader.check_maker(&taker, holder).await?;
+                    }
                 }
             }
             Ok(Rewritten::with_calls(text, replacements, calls, definitions))
@@ -377,7 +380,11 @@ impl<'w> Writer<'w> {
             None => quote_with_schema(name),
         };
         let present = Vec::from_iter(entry.column_ids());
-        if binding.has_columns(present.iter().copied()) {
+        let is_retyped = |own: &BoundColumn| {
+            let mut now = present.iter().zip(&entry.table.columns);
+            own.ty.is_some_and(|ty| now.any(|((_, id), now)| *id == own.id && now.ty != ty))
+        };
+        if binding.has_columns(present.iter().copied()) && !binding.columns.iter().any(is_retyped) {
             return Ok(item);
         } else if !mention.is_read() {
             let filled = Vec::from_iter(binding.columns.iter().take(mention.columns_taken).map(|it| it.name.as_str()));
@@ -390,9 +397,9 @@ impl<'w> Writer<'w> {
         }
         let goes_by_id = entry.id == binding.id && entry.kind() == Kind::Table;
         let mut columns = vec![];
-        for BoundColumn { name, id, is_used } in &binding.columns {
+        for own @ BoundColumn { name, id, is_used, .. } in &binding.columns {
             let now = present.iter().copied().find(|now| if goes_by_id { now.1 == *id } else { now.0 == name });
-            match now {
+            match now.filter(|_| !is_retyped(own)) {
                 Some((now, _)) => columns.push((now, name.as_str())),
                 // Only the binder can tell whether a whole row has it, or whether a view reads it.
                 None if !is_used => {}
@@ -402,16 +409,19 @@ impl<'w> Writer<'w> {
                 None => return Err(Mismatch::Gone.of_column(name, &binding.name, holder)),
             }
         }
-        if columns.len() == binding.columns.len() {
-            return Ok(with_columns(columns, &item));
+        // In a scenario or a question, a whole row keeps its columns too.
+        let alias = if holder.view().is_some() && !mention.is_in_question { quote(ROW_OF_TODAY) } else { ALIAS.into() };
+        let (is_whole, item) = (columns.len() == binding.columns.len(), with_columns_under(&alias, columns, &item));
+        if is_whole {
+            return Ok(item);
         }
         let stored = AsStored {
             holder: (holder.kind(), holder.table.name.clone()),
             relation: Some(binding.name.clone()),
-            columns: binding.columns.iter().map(|column| (column.name.clone(), None)).collect(),
+            columns: binding.columns.iter().map(|column| (column.name.clone(), column.ty)).collect(),
             renames: vec![],
         };
-        Ok(stored.around(&with_columns(columns, &item)))
+        Ok(stored.around(&item))
     }
 
     /// What to write in `FROM` for an entry as it is.
@@ -456,7 +466,11 @@ fn with_list<'a>(item: &str, columns: impl IntoIterator<Item = &'a str>) -> Stri
 
 /// A subquery that has these columns of an item of `FROM`, each under the second of its names.
 pub fn with_columns<'a>(columns: impl IntoIterator<Item = (&'a str, &'a str)>, item: &str) -> String {
+    with_columns_under(ALIAS, columns, item)
+}
+
+fn with_columns_under<'a>(alias: &str, columns: impl IntoIterator<Item = (&'a str, &'a str)>, item: &str) -> String {
     // A bare name that the item has lost would be taken from a query around it.
-    let renamed = columns.into_iter().map(|(now, then)| format!("{ALIAS}.{} AS {}", quote(now), quote(then)));
-    format!("(SELECT {} FROM {item} AS {ALIAS})", renamed.collect::<Vec<_>>().join(", "))
+    let renamed = columns.into_iter().map(|(now, then)| format!("{alias}.{} AS {}", quote(now), quote(then)));
+    format!("(SELECT {} FROM {item} AS {alias})", renamed.collect::<Vec<_>>().join(", "))
 }

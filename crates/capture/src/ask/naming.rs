@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use exact::{Code, Error, Result};
-use language::{Declaration, Scenario, Shown, Step, Table, WhatIf};
+use language::{Declaration, Scenario, Shown, Step, Table, WhatIf, identifiers};
 use statement::{Renamed, Scope};
 use tables::{CapturedTables, Found, Id, Kind, TableMatch, Transaction};
 
@@ -49,25 +49,15 @@ async fn renamed(
     let mut matches = vec![];
     for name in tables.all_names() {
         let (holder, own) = (transaction.find_readable(name).await?.map(|found| found.entry), naming(name));
-        let (mut written, contested) = columns_written(transaction, declaration, name, &own).await?;
-        let mut words = BTreeSet::new();
-        for step in &own {
-            words.extend(step.words_if_it_takes(name)?.into_iter().flatten());
-        }
-        // A `*` carries the names of today to wherever they are written, and `NATURAL` goes by them all.
-        let is_meant = |column: &&str| words.contains(*column) || words.contains("natural");
-        written.extend(holder.iter().flat_map(|it| it.column_ids()).map(|it| it.0).filter(is_meant).map(str::to_owned));
+        let may_write = |column: &str| own.iter().any(|step| identifiers(&step.in_statement()).contains(column));
         let changes = || own.iter().filter(|step| step.table().is_some_and(|table| table.text == name));
         let matched = tables.typed(name, holder.as_deref()).and_then(|found| match found {
             TableMatch::Own(place, id) => {
                 changes().try_for_each(|step| tables.check_places(place, holder.as_deref(), step.columns_taken()))?;
-                let table = Table {
-                    name: name.into(),
-                    ..tables.name_as_typed(place, captured(place), holder.as_deref(), [&written, &words], &contested)?
-                };
+                let table = Table { name: name.into(), ..tables.name_as_typed(place, captured(place), may_write) };
                 Ok(Some(Match {
                     place,
-                    shown: tables.shown(place, &table, holder.as_deref(), &written),
+                    shown: tables.shown(place, &table, holder.as_deref()),
                     table,
                     meant: (!own.is_empty()).then_some((name, id)),
                 }))
@@ -110,40 +100,6 @@ async fn renamed(
         }
     }
     Ok(renamed)
-}
-
-/// What these statements may write as columns of a table, and those of them that another relation beside it has too.
-async fn columns_written(
-    transaction: &Transaction,
-    declaration: &Declaration,
-    table: &str,
-    steps: &[&Step],
-) -> Result<(BTreeSet<String>, BTreeSet<String>)> {
-    let (mut written, mut contested) = (BTreeSet::new(), BTreeSet::new());
-    for step in steps {
-        // Each relation as it is today, and as it was captured.
-        let mut versions = BTreeMap::new();
-        for name in step.names() {
-            let today = transaction.find_readable(&name).await?.map(|found| found.entry.table.clone());
-            let both = Vec::from_iter(today.into_iter().chain(declaration.tables.get(&name).cloned()));
-            versions.insert(name, both);
-        }
-        let has = |relation: &str, column: &str| {
-            let own = versions.get(relation).into_iter().flatten();
-            Vec::from_iter(own.map(|version| version.columns.iter().any(|it| it.name == column)))
-        };
-        let has_today = |relation: &str, column: &str| has(relation, column).first() == Some(&true);
-        let own = step.columns_written(&has_today)?.remove(table).unwrap_or_default();
-        for (other, theirs) in step.columns_written(&|_, _| false)?.iter().filter(|(other, _)| *other != table) {
-            contested.extend(own.intersection(theirs).filter(|name| has(other, name).contains(&true)).cloned());
-        }
-        // Around a subquery, an alias or a function's column may have the name too.
-        if !step.relations().is_empty() {
-            contested.extend(own.iter().filter(|name| has_today(table, name)).cloned());
-        }
-        written.extend(own);
-    }
-    Ok((written, contested))
 }
 
 /// A name that stands for one of a capture's tables.

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use algebra::{Plan, Source};
 use exact::{Code, Error, Result, Type};
+use language::tokens::Positions;
 use language::{
-    AsStored, CreateCapture, Mention, Report, Rewritten, Table, TableColumn, identifiers, quote_with_schema,
+    AsStored, CreateCapture, Mention, ROW_OF_TODAY, Report, Rewritten, Table, TableColumn, identifiers, quote,
+    quote_with_schema,
 };
 use statement::Scope;
 use tables::{Id, Kind, Origin, PinnedTable, Transaction, with_columns};
@@ -83,12 +85,22 @@ impl OwnTables {
 
     /// A text of the capture's, in which these tables have the columns that were pinned.
     pub fn narrowed(&self, text: &str) -> Result<String> {
-        narrowed(text, &self.narrowings)
+        narrowed(text, &self.narrowings, |_| true)
     }
 
     /// The same, with no column after the last that the text names or the `plan` reads. Columns are added at the end, so that leaves out
     /// those which earlier refreshes have pinned and kept from the query.
     pub fn narrowed_to(&self, text: &str, plan: &Plan) -> Result<String> {
+        narrowed(text, &self.narrowings_to(text, plan), |_| true)
+    }
+
+    /// The same only for the tables whose [rows of today](ROW_OF_TODAY) its views take.
+    pub fn with_rows_narrowed_to(&self, text: &str, plan: &Plan) -> Result<String> {
+        let (alias, positions) = (format!(" AS {}", quote(ROW_OF_TODAY)), Positions::of(text));
+        narrowed(text, &self.narrowings_to(text, plan), |it| positions.slice(it.end(), u32::MAX).starts_with(&alias))
+    }
+
+    fn narrowings_to(&self, text: &str, plan: &Plan) -> BTreeMap<String, String> {
         let (written, mut narrowings) = (identifiers(text), BTreeMap::new());
         for (name, found) in &self.scope.stored {
             let columns = &found.entry.table.columns;
@@ -103,13 +115,14 @@ impl OwnTables {
             let kept = columns[..last.map_or(0, |last| last + 1)].iter().map(|column| (&*column.name, &*column.name));
             narrowings.insert(name.clone(), with_columns(kept, &quote_with_schema(name)));
         }
-        narrowed(text, &narrowings)
+        narrowings
     }
 }
 
-fn narrowed(text: &str, narrowings: &BTreeMap<String, String>) -> Result<String> {
+fn narrowed(text: &str, narrowings: &BTreeMap<String, String>, is_meant: impl Fn(&Mention) -> bool) -> Result<String> {
     let replaced = |mention: Mention| {
-        let item = mention.replaced_by(narrowings.get(&mention.name).filter(|_| mention.is_read())?.clone());
+        let item = mention
+            .replaced_by(narrowings.get(&mention.name).filter(|_| mention.is_read() && is_meant(&mention))?.clone());
         Some((mention, item))
     };
     Ok(Rewritten::new(text, Mention::all_in(text)?.into_iter().filter_map(replaced).collect()).text)

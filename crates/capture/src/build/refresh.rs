@@ -9,7 +9,7 @@ use language::{
 };
 use provenance::Size;
 use statement::{Call, Extent, Judge, Scope, User};
-use tables::{Entry, Found, Kind, Origin, Reader, Use, WrittenOut};
+use tables::{Entry, Found, Kind, Origin, Reader, Uses, WrittenOut};
 
 use super::artefacts::subject;
 use super::own_tables::{OwnTables, dropped};
@@ -85,15 +85,16 @@ async fn by_names(call: &Call, capture: &Entry, origin: &Origin) -> Result<(Crea
     Ok((create, tables))
 }
 
-/// Whether each relation that the binder takes anything from is one that the definition names, or has been noted as a use.
-fn has_a_use_for_each_relation(origin: &Origin, create: &CreateCapture, tables: &Scope, uses: &[Use]) -> bool {
+/// Whether each relation and function that the binder takes is one that the definition has itself, or has been noted as a use.
+fn has_a_use_for_each_relation(origin: &Origin, create: &CreateCapture, tables: &Scope, uses: &Uses) -> bool {
     let (Ok(report), Ok(written)) =
         (binder_of(origin, tables).report(create), CreateCapture::parse(&origin.definition))
     else {
         return true;
     };
     let named = written.relations();
-    report.relations().all(|name| named.contains(name) || uses.iter().any(|used| used.entry.table.name == name))
+    uses.account_for(&report, |name| named.contains(name))
+        || language::without_definitions(origin.definition.clone()) != origin.definition
 }
 
 /// A view follows a table that is put aside, and a class goes to what takes its name. Its scenarios would change nothing.

@@ -220,9 +220,8 @@ impl Subject {
         if !queries.is_empty() {
             let explained = self.select.relations().into_iter().filter_map(|name| self.scope.explained.get(&name));
             subject.call.captures_around = subject.call.captures_around.iter().chain(explained).cloned().collect();
-            let texts = Vec::from_iter(queries.iter().map(|query| query.tree().to_string()));
             let read = queries.into_iter().flat_map(Select::relations).collect();
-            subject.call.turn_to_pinned(Arc::make_mut(&mut subject.scope), &read, &texts).await?;
+            subject.call.turn_to_pinned(Arc::make_mut(&mut subject.scope), &read).await?;
         }
         Ok(subject)
     }

@@ -8,6 +8,7 @@ use sqlparser::ast;
 
 use super::Binder;
 use super::expr::blame;
+use super::former_names;
 use super::qualify::{WrittenCosts, in_order_of_cost};
 use super::scope::{Clause, Scope};
 use super::typing::Operand;
@@ -136,7 +137,8 @@ impl Binder<'_> {
         let (row, lacking) = self.changed_row(&step.target.text, table);
         let scope = match step.verb {
             Verb::Insert(_) => Scope::default(),
-            _ => Scope::of_target(step, row),
+            _ => Scope::of_target(step, row)
+                .with_former(former_names::of_table(table, |at| Some(table.column(at).into()))),
         };
         self.declarations.set_text_types(table, |position| table.column(position));
         self.scopes.mentions.clear();

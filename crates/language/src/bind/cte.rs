@@ -108,7 +108,8 @@ impl Binder<'_> {
         }
         let copy = copy.keep(outputs.clone());
         cte.uses.push(Use { outputs, mark, unsteady });
-        Ok(Some(BoundQuery::named(copy, cte.rows.outputs.iter().map(|output| output.name.clone()))))
+        let copy = BoundQuery::named(copy, cte.rows.outputs.iter().map(|output| output.name.clone()));
+        Ok(Some(copy.with_former_names(cte.rows.former_names())))
     }
 
     /// Brings the queries of a `WITH` into sight. It is that of `query`.

@@ -220,6 +220,7 @@ impl Binder<'_> {
             return Ok(self.as_parameter(value.clone(), earlier));
         }
         let value = self.scopes.column(path)?;
+        self.check_may_be_named(&path[path.len() - 1].value, &value)?;
         self.switches.note_relation(&path[..path.len() - 1], &self.scopes);
         self.switches.note_name(path, &value, &self.scopes);
         self.switches.note_scalar(path, &value, &self.scopes);

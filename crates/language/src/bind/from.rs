@@ -10,8 +10,7 @@ use super::character::{TextType, comparable};
 use super::declared::Declarations;
 use super::marks::MarkedJoin;
 use super::naming::{item_position, operands_of, source_position};
-use super::order::Consumer;
-use super::query::rename;
+use super::query::{BoundQuery, rename};
 use super::relax::{Conjunct, InnerJoin, KeyEqualities, key_equalities, movable};
 use super::scope::{Clause, Columns, JOIN_CONDITIONS, Scope, find, pad};
 use super::series::GENERATE_SERIES;
@@ -144,18 +143,27 @@ impl Binder<'_> {
     fn source(&mut self, source: &TableFactor, moved: MovedConjuncts) -> Result<(Plan, Scope)> {
         self.count_relation()?;
         let (mut is_scalar, mut primary_key, mut stored) = (false, None, Vec::new());
+        let (mut former, mut row) = (Columns::new(), None);
         let (plan, name, mut columns, alias) = match source {
             TableFactor::Table { name: written, alias, args: None, sample: None, .. } => {
                 let name = Name::of_relation(written);
                 let named_by_with = self.copy_of_cte(&name, written.0.len() == 1)?;
                 let is_stored = named_by_with.is_none();
-                let (plan, columns) = named_by_with.map_or_else(|| self.scan(&name), Ok)?;
+                let (plan, columns) = match named_by_with {
+                    Some(rows) => {
+                        let columns = rows.columns();
+                        former = rows.former();
+                        (rows.plan, columns)
+                    }
+                    None => self.scan(&name)?,
+                };
                 primary_key = self.relations.primary_key(&name.text).filter(|_| is_stored);
                 if is_stored {
                     stored = self.reporter.note_scan(&name.text, &columns);
+                    former = self.former_in_scan(&name.text, self.table(&name)?, &plan, &columns);
                 }
                 if is_stored && alias.is_none() {
-                    let mut scope = Scope::of_named(&name, columns);
+                    let mut scope = Scope::of_named(&name, columns).with_former(former);
                     (scope.relations[0].primary_key, scope.relations[0].stored) = (primary_key, stored);
                     return Ok((plan, scope));
                 }
@@ -170,14 +178,17 @@ impl Binder<'_> {
                 self.complexity.relations -= 1;
                 let (mut plan, scope) = self.source(item, moved)?;
                 let columns = self.as_stored(&mut plan, &scope.columns, &stored)?;
+                row = scope.relations.into_iter().next().and_then(|relation| relation.row);
                 let name = if let TableFactor::Table { name, .. } = item { name.0.last() } else { None };
                 (plan, name.and_then(ast::ObjectNamePart::as_ident).map(Name::of), columns, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
-                let rows = |binder: &mut Self| binder.rows(subquery, Consumer::Query);
+                let rows = |binder: &mut Self| binder.rows_in_from(subquery);
                 let bind = |binder: &mut Self| if is_sealed(subquery) { binder.sealed(rows) } else { rows(binder) };
-                let rows = if *lateral { self.without_marks(bind)? } else { self.without_lateral(bind)? };
-                let columns = rows.columns();
+                let (rows, columns, own) =
+                    if *lateral { self.without_marks(bind)? } else { self.without_lateral(bind)? };
+                // A definition's columns have the names that it gives them.
+                (former, row) = (if is_sealed(subquery) || own.is_some() { vec![] } else { rows.former() }, own);
                 self.subquery_outputs.extend(rows.outputs.iter().map(|output| output.column));
                 (rows.plan, None, columns, alias)
             }
@@ -188,6 +199,7 @@ impl Binder<'_> {
                 let (plan, scope) =
                     self.joined(table_with_joins, MovedConjuncts { padded: false, to_where: &mut conditions })?;
                 stored = Vec::from_iter(scope.relations.iter().flat_map(|relation| &relation.stored).cloned());
+                former = scope.former;
                 (self.subqueries.filter(&mut self.builder, plan, conditions)?, None, scope.columns, alias)
             }
             TableFactor::Table {
@@ -228,19 +240,21 @@ impl Binder<'_> {
             rename(columns.iter_mut().map(|(name, _)| name), alias)?;
             if !alias.columns.is_empty() {
                 self.reporter.note_whole(&stored);
+                former.retain(|(_, value)| columns.iter().take(alias.columns.len()).all(|(_, own)| own != value));
             }
         }
-        let mut scope = Scope::of(alias.as_ref().map(|alias| Name::of(&alias.name)).or(name), columns);
+        let mut scope =
+            Scope::of(alias.as_ref().map(|alias| Name::of(&alias.name)).or(name), columns).with_former(former);
         if let Some(relation) = scope.relations.first_mut() {
             (relation.is_scalar, relation.primary_key, relation.stored) = (is_scalar, primary_key, stored);
+            relation.row = row;
         }
         Ok((plan, scope))
     }
 
     /// The rows of the query that a `WITH` gives this name, if there is one. It has no schema.
-    fn copy_of_cte(&mut self, name: &Name, is_bare: bool) -> Result<Option<(Plan, Columns)>> {
-        let copy = if is_bare { self.cte(&name.text).map_err(|error| error.at(name.position))? } else { None };
-        Ok(copy.map(|rows| (rows.columns(), rows.plan)).map(|(columns, plan)| (plan, columns)))
+    fn copy_of_cte(&mut self, name: &Name, is_bare: bool) -> Result<Option<BoundQuery>> {
+        if is_bare { self.cte(&name.text).map_err(|error| error.at(name.position)) } else { Ok(None) }
     }
 
     /// The rows of a table, a capture or a system view.
@@ -276,7 +290,7 @@ impl Binder<'_> {
         right: (Plan, Scope),
         moved: MovedConjuncts,
     ) -> Result<(Plan, Scope)> {
-        let ((mut left, mut scope), (mut right, right_scope)) = (left, right);
+        let ((mut left, mut scope), (mut right, mut right_scope)) = (left, right);
         let ((kept, constraint), first_of_right) = (kind_of(join)?, scope.relations.len());
         let mut from_right = Vec::new();
         let (keys, others) = match constraint {
@@ -289,7 +303,8 @@ impl Binder<'_> {
             }
             _ => {
                 let names = merged_names(constraint, &scope, &right_scope);
-                for side in [&scope, &right_scope] {
+                for side in [&mut scope, &mut right_scope] {
+                    names.iter().for_each(|name| side.call_by_former_name(name));
                     self.reporter.note_merged(side, &names, constraint == Some(&JoinConstraint::Natural));
                 }
                 let on;

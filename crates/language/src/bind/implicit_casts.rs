@@ -11,7 +11,7 @@
 use std::ops::ControlFlow;
 
 use exact::{Error, Result, Type, Value};
-use sqlparser::ast::{self, VisitMut, VisitorMut};
+use sqlparser::ast::{self, BinaryOperator, VisitMut, VisitorMut};
 
 use super::Binder;
 use super::character::TextType;
@@ -59,15 +59,81 @@ impl CastWriter<'_, '_> {
         binder.within(row, CHECK, |binder| binder.operand(part)).ok()
     }
 
-    /// Whether it is a column of that type.
-    fn is_varchar(&self, operand: &Option<Operand>) -> bool {
-        let Some(Operand::Typed(exact::Expr::Column(column))) = operand else { return false };
+    /// Absent unless it is a column of texts.
+    fn text_type(&self, operand: &Option<Operand>) -> Option<TextType> {
+        let Some(Operand::Typed(exact::Expr::Column(column))) = operand else { return None };
         let own = &self.table.columns[column.id as usize];
-        column.ty == Type::Text && TextType::of(own, own.max_chars) == TextType::Varchar
+        (column.ty == Type::Text).then(|| TextType::of(own, own.max_chars))
     }
 
     /// Tells whether it has added a cast.
     fn cast_operands(&self, parent: &mut ast::Expr) -> bool {
+        let (mut parts, joint) =
+            self.comparisons_in(parent).unwrap_or_else(|| (vec![parent.clone()], BinaryOperator::Or));
+        let mut has_changed = false;
+        for part in &mut parts {
+            has_changed |= self.cast_own_operands(part) | self.as_array(part);
+        }
+        if !has_changed {
+            return false;
+        } else if let [only] = &mut parts[..] {
+            std::mem::swap(parent, only);
+            return true;
+        }
+        let joined = parts.into_iter().reduce(|left, right| binary(left, joint.clone(), right));
+        *parent = ast::Expr::Nested(joined.expect("there is a comparison").into());
+        true
+    }
+
+    /// Writes a list of several members as the array that PostgreSQL makes of it, which keeps its type whatever its subject gets.
+    /// Tells whether it has.
+    fn as_array(&self, part: &mut ast::Expr) -> bool {
+        let ast::Expr::InList { expr, list, negated } = &*part else { return false };
+        let is_retyped = |column: &exact::Column| self.retyped.contains(&(column.id as usize));
+        let reads_retyped = matches!(self.bound(expr), Some(Operand::Typed(it)) if it.columns().iter().any(is_retyped));
+        let (left, right) =
+            (enclosed(expr).into(), ast::Expr::Array(ast::Array { elem: list.clone(), named: true }).into());
+        let array = match negated {
+            true => ast::Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right },
+            false => ast::Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, is_some: false },
+        };
+        // There are no arrays of some types.
+        let is_one = list.len() > 1 && reads_retyped && self.bound(&array).is_some();
+        if is_one {
+            *part = ast::Expr::Nested(array.into());
+        }
+        is_one
+    }
+
+    /// The comparisons that PostgreSQL makes of a `BETWEEN` or an `IN`, each with casts of its own, and what joins them.
+    /// Of a list, only several members that read no column stay together.
+    fn comparisons_in(&self, parent: &ast::Expr) -> Option<(Vec<ast::Expr>, BinaryOperator)> {
+        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+        let compared = |subject: &ast::Expr, op, other: &ast::Expr| binary(enclosed(subject), op, enclosed(other));
+        match parent {
+            ast::Expr::Between { expr, negated, low, high } => {
+                let (to_low, to_high, joint) = if *negated { (Lt, Gt, Or) } else { (GtEq, LtEq, And) };
+                Some((vec![compared(expr, to_low, low), compared(expr, to_high, high)], joint))
+            }
+            ast::Expr::InList { expr, list, negated } if self.bound(expr).is_some() => {
+                let reads =
+                    |it: &ast::Expr| matches!(self.bound(it), Some(Operand::Typed(it)) if !it.columns().is_empty());
+                let (mut apart, constants): (Vec<_>, Vec<_>) = list.iter().cloned().partition(reads);
+                let mut parts = vec![];
+                match constants.len() {
+                    _ if apart.is_empty() => return None,
+                    0 | 1 => apart.clone_from(list),
+                    _ => parts.push(ast::Expr::InList { expr: expr.clone(), list: constants, negated: *negated }),
+                }
+                let (op, joint) = if *negated { (NotEq, And) } else { (Eq, Or) };
+                parts.extend(apart.iter().map(|member| compared(expr, op.clone(), member)));
+                Some((parts, joint))
+            }
+            _ => None,
+        }
+    }
+
+    fn cast_own_operands(&self, parent: &mut ast::Expr) -> bool {
         let is_row = matches!(parent, ast::Expr::Tuple(_));
         let is_retyped = |column: &exact::Column| self.retyped.contains(&(column.id as usize));
         let whole = match self.bound(parent) {
@@ -99,16 +165,34 @@ impl CastWriter<'_, '_> {
                 !is_operator && from.is_integer() && to.is_integer() && from != to && from.common(to) == Some(to);
             widens || (1..width(to)).contains(&width(from))
         };
-        let varchars = Vec::from_iter(operands.iter().map(|operand| self.is_varchar(operand)));
+        let varchars =
+            Vec::from_iter(operands.iter().map(|operand| self.text_type(operand) == Some(TextType::Varchar)));
         let as_integers = Vec::from_iter(varchars.iter().map(|is_varchar| is_varchar.then_some(Type::Int4)));
         let takes_any_type = !is_operator && (is_row || self.bound(&with_casts(parent, &as_integers)).is_some());
         let has_character = types.iter().any(|ty| ty.innermost().is_character());
+        let is_comparison = is_comparison(parent);
+        let has_text = operands.iter().any(|operand| self.text_type(operand) == Some(TextType::Text));
         let implied = |(operand, is_varchar): (&Option<Operand>, &bool)| match operand.as_ref()? {
             _ if *is_varchar => (!takes_any_type).then_some(if has_character { Type::BPCHAR } else { Type::Text }),
             Operand::Untyped(literal) => Some(self.binder.typing.quoted.as_ref()?.get(&literal.position)?.ty()),
+            Operand::Typed(value) if is_comparison && has_text && value.ty().is_character() => Some(Type::Text),
             Operand::Typed(value) => number.filter(|number| is_converted(value.ty(), *number)),
         };
         let mut casts = Vec::from_iter(operands.iter().zip(&varchars).map(implied));
+        for (place, operand) in operands.iter().enumerate() {
+            let binds_as =
+                |ty| self.bound(&with_casts(parent, &[vec![None; place], vec![Some(ty)]].concat())).is_some();
+            let ty = operand.as_ref().and_then(Operand::ty);
+            // The subject of a `CASE` is kept as it is written, and so is all but a quoted literal that it is compared with.
+            if let ast::Expr::Case { operand: Some(_), conditions, .. } = &*parent
+                && (place == 0 || (place % 2 == 1 && place < 2 * conditions.len() && ty.is_some()))
+            {
+                casts[place] = None;
+            } else if ty == Some(Type::Int2) && binds_as(Type::Int4) && !binds_as(Type::Int8) {
+                // Its place takes an `integer`.
+                casts[place] = Some(Type::Int4);
+            }
+        }
         // The binder knows better where a place takes its operand as it is, as does that of 2 in `round(x, 2)`.
         let keeps_meaning = |casts: &[Option<Type>]| {
             let Some(whole) = &whole else { return true };
@@ -116,7 +200,7 @@ impl CastWriter<'_, '_> {
             // Beside a `character`, the type of a string decides whether its trailing spaces count.
             let is_string =
                 |(cast, is_varchar): (&Option<Type>, &bool)| cast.is_some_and(|ty| *is_varchar || ty == Type::Text);
-            let may_count_spaces = has_character && casts.iter().zip(&varchars).any(is_string);
+            let may_count_spaces = has_character && !is_comparison && casts.iter().zip(&varchars).any(is_string);
             cast.ty().undeclared() == whole.ty().undeclared()
                 && (!may_count_spaces || cast.simplify().ok() == whole.clone().simplify().ok())
         };
@@ -130,6 +214,24 @@ impl CastWriter<'_, '_> {
         }
         *parent = with_casts(parent, &casts);
         casts.iter().any(Option::is_some)
+    }
+}
+
+fn is_comparison(expr: &ast::Expr) -> bool {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    matches!(expr, ast::Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. })
+        || matches!(expr, ast::Expr::IsDistinctFrom(..) | ast::Expr::IsNotDistinctFrom(..))
+}
+
+fn binary(left: ast::Expr, op: BinaryOperator, right: ast::Expr) -> ast::Expr {
+    ast::Expr::BinaryOp { left: left.into(), op, right: right.into() }
+}
+
+/// In parentheses, if it needs those as an operand.
+fn enclosed(operand: &ast::Expr) -> ast::Expr {
+    match operand.clone() {
+        simple @ (ast::Expr::Identifier(_) | ast::Expr::Value(_) | ast::Expr::Nested(_)) => simple,
+        other => ast::Expr::Nested(Box::new(other)),
     }
 }
 
@@ -149,10 +251,7 @@ fn with_casts(parent: &ast::Expr, casts: &[Option<Type>]) -> ast::Expr {
         let Some(Some(ty)) = casts.next() else { return };
         let mut cast = parse::expression(&Value::Null.to_sql(ty.undeclared())).expect("every type has a name");
         let ast::Expr::Cast { expr, .. } = &mut cast else { unreachable!("NULL is written with a cast") };
-        **expr = match operand.clone() {
-            simple @ (ast::Expr::Identifier(_) | ast::Expr::Value(_) | ast::Expr::Nested(_)) => simple,
-            other => ast::Expr::Nested(Box::new(other)),
-        };
+        **expr = enclosed(operand);
         *operand = cast;
     });
     parent

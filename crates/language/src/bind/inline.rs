@@ -323,7 +323,7 @@ impl Binder<'_> {
         if let (Some(choices), Some([first])) = (self.choices, first_number.as_deref()) {
             choices.note(first.saturating_add(number));
         }
-        self.reporter.note_chosen(carriers[number]);
+        self.reporter.note_chosen(carriers[number], &name);
         let definition = Definition { is_tolerated, ..definition };
         definition.body()?;
         let mut values = vec![];

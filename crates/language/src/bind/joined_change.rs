@@ -112,7 +112,9 @@ impl Binder<'_> {
             None => table.columns.iter().map(|own| &own.name).zip(row).collect(),
         };
         let (named, row) = (named.into_iter().map(|(name, column)| (name.clone(), (*column).into())), rows.columns());
-        let mut scope = Scope::of_target(step, named.collect());
+        let named = Vec::from_iter(named);
+        let former = self.former_in_scan(&table.name, table, &rows, &named);
+        let mut scope = Scope::of_target(step, named).with_former(former);
         self.declarations.set_text_types(table, |position| row[position]);
         let mut conditions = Vec::new();
         let (items, others) = self.listed_sources(from, &mut conditions)?;

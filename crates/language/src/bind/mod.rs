@@ -27,6 +27,7 @@ mod cte;
 mod declared;
 mod expr;
 mod folded_case;
+pub(crate) mod former_names;
 mod from;
 mod gather;
 mod group;
@@ -34,6 +35,7 @@ mod implicit_casts;
 pub(crate) mod inline;
 mod items;
 mod joined_change;
+mod levels;
 mod marks;
 mod membership;
 mod merge;
@@ -53,6 +55,7 @@ mod recursive;
 mod rehearsal;
 mod relax;
 mod report;
+pub(crate) mod row_of_today;
 mod scope;
 mod select;
 mod series;
@@ -114,7 +117,7 @@ pub trait Relations {
     }
 
     /// Whether the name is a stored text's. A change of that relation then sees just the columns that are [shown](Relations::shown), even
-    /// if it reads no other table. A typed one sees those that the version has.
+    /// if it reads no other table. A typed one sees those of them that the version has.
     fn is_stored_name(&self, _name: &str) -> bool {
         false
     }

@@ -245,8 +245,11 @@ impl Binder<'_> {
             return Err(Error::unsupported("a whole row in a CHECK")
                 .with_hint("It would miss the columns that are added later. Name the columns."));
         }
-        let fields = self.scopes.qualified(path)?.clone();
-        self.switches.note_fields(self.scopes.relation(path)?, &fields);
+        let (relation, fields) = (self.scopes.relation(path)?, self.scopes.qualified(path)?.clone());
+        match &relation.row {
+            Some(row) => self.switches.note_row_of_today(start(path[0].span), relation, row.position, ty),
+            None => self.switches.note_fields(relation, &fields),
+        }
         if self.scopes.relation(path)?.is_scalar {
             self.scopes.mention(&fields[0].1, start(path[0].span));
             return Ok(fields[0].1.clone());
@@ -256,7 +259,8 @@ impl Binder<'_> {
 
     /// An object of the columns of the relation that has this name.
     pub(super) fn object_of_row(&mut self, path: &[ast::Ident], ty: Type) -> Result<Expr> {
-        let fields = self.scopes.qualified(path)?.clone();
+        let relation = self.scopes.relation(path)?;
+        let fields = relation.row.as_ref().map_or(&relation.columns, |row| &row.fields).clone();
         let witness = self.scopes.relation(path)?.presence.map(Expr::from);
         let at = start(path[0].span);
         fields.iter().map(|(_, value)| value).chain(&witness).for_each(|value| self.scopes.mention(value, at));

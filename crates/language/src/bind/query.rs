@@ -31,12 +31,18 @@ pub(super) struct Output {
     pub column: Column,
     /// The literal that it is, if that is text only until a set operator finds it another type.
     pub untyped: Option<Untyped>,
+    /// See [`super::former_names`].
+    pub former_names: Vec<String>,
 }
 
 impl BoundQuery {
     pub fn named(plan: Plan, names: impl IntoIterator<Item = String>) -> BoundQuery {
-        let outputs =
-            names.into_iter().zip(plan.columns()).map(|(name, column)| Output { name, column, untyped: None });
+        let outputs = names.into_iter().zip(plan.columns()).map(|(name, column)| Output {
+            name,
+            column,
+            untyped: None,
+            former_names: vec![],
+        });
         BoundQuery { outputs: outputs.collect(), plan }
     }
 
@@ -77,7 +83,8 @@ impl Binder<'_> {
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 let left = self.branch(left)?;
                 let (at, right) = (body_position(right), self.branch(right)?);
-                self.set_operation(left, (*op, at), *set_quantifier, right)
+                let former_names = left.former_names();
+                Ok(self.set_operation(left, (*op, at), *set_quantifier, right)?.with_former_names(former_names))
             }
             _ => Err(Error::unsupported("a statement other than SELECT or VALUES inside a query")),
         }

@@ -307,6 +307,16 @@ impl Switches {
         }
     }
 
+    /// Notes that the name at this position takes a relation's [row of today](super::row_of_today), whose alias is at another, as JSON of this type.
+    pub(super) fn note_row_of_today(&mut self, at: u32, relation: &Relation, alias: u32, ty: Type) {
+        let Some(notes) = self.notes() else { return };
+        let column = crate::quote(&format!("{}row as {ty}", notes.new_names.prefix));
+        notes.sealed_rows.retain(|(own, _)| *own != at);
+        notes.rows_of_today.push((at, format!("{}.{column}", relation.qualifier())));
+        let item = (alias, format!("to_{ty}({}.*) AS {column}", crate::quote(crate::ROW_OF_TODAY)));
+        notes.columns_for_rows.extend((!notes.columns_for_rows.contains(&item)).then_some(item));
+    }
+
     /// Notes that a relation's row is taken whole, with these fields.
     pub(super) fn note_fields(&mut self, relation: &Relation, fields: &scope::Columns) {
         if let Some(notes) = self.notes() {

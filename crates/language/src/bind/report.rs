@@ -12,11 +12,13 @@ use super::Binder;
 use super::scope::{Columns, Scope, Scopes};
 use crate::function::{DEFINITION, with_definitions_replaced};
 use crate::syntax::mentions_in;
-use crate::{CreateCapture, Name, Signature};
+use crate::{CreateCapture, Name, Select, Signature};
 
 #[derive(Debug, Default)]
 pub struct Report {
     relations: BTreeMap<String, Taken>,
+    /// The bare names of those that are called.
+    pub functions: BTreeSet<String>,
     /// Whether a name means an outer query's column, where it could have meant the row of a relation further in.
     pub has_hidden_row: bool,
     /// The definitions that read a relation, by their positions. Each has what can stand in its place, unless a call has chosen it.
@@ -109,8 +111,10 @@ impl Reporter {
             .or_insert(Some(signature.withheld(name, &error)));
     }
 
-    pub fn note_chosen(&mut self, carrier: &ast::Function) {
-        self.report.iter_mut().for_each(|it| _ = it.overloads.insert(Name::of_relation(&carrier.name).position, None));
+    pub fn note_chosen(&mut self, carrier: &ast::Function, name: &str) {
+        let Some(report) = &mut self.report else { return };
+        report.overloads.insert(Name::of_relation(&carrier.name).position, None);
+        report.functions.insert(name.to_owned());
     }
 
     fn note_value(&mut self, value: &Expr) {
@@ -126,6 +130,13 @@ impl Binder<'_> {
     pub fn report(mut self, create: &CreateCapture) -> Result<Report> {
         self.reporter.report = Some(Report::default());
         self.capture(create)?;
+        Ok(self.reporter.report.unwrap_or_default())
+    }
+
+    /// The same for any query.
+    pub fn report_of(mut self, select: &Select) -> Result<Report> {
+        self.reporter.report = Some(Report::default());
+        self.query(select)?;
         Ok(self.reporter.report.unwrap_or_default())
     }
 

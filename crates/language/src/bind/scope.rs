@@ -6,8 +6,8 @@ use algebra::Plan;
 use exact::{Code, Column, Error, Expr, Function, Result, Series};
 use sqlparser::ast;
 
-use super::Binder;
-use super::parameters::Parameters;
+pub(super) use super::levels::Scopes;
+use super::row_of_today::RowOfToday;
 use super::series::set_outside_from;
 use super::window::{WindowDefinition, windowing_error};
 use crate::build::PlanBuilder;
@@ -16,7 +16,6 @@ use crate::build::grouping::Aggregates;
 use crate::build::window::Windows;
 use crate::mention::name_behind_alias;
 use crate::relaxable::NewNames;
-use crate::syntax::{is_reserved, start};
 use crate::{Name, Step, Table, quote, truncated};
 
 /// Named values, in the order that `*` lists them. Only a column of `USING` is more than a plain column.
@@ -29,6 +28,8 @@ pub(super) struct Scope {
     pub relations: Vec<Relation>,
     /// What a bare name can refer to.
     pub columns: Columns,
+    /// The [former names](super::former_names) that it can be too.
+    pub former: Columns,
 }
 
 /// An item of a `FROM` that has a name.
@@ -37,7 +38,7 @@ pub(super) struct Relation {
     /// Without a schema.
     pub name: Name,
     /// The whole name of the table or view, unless an alias hides it. Only then may a schema be written before `name`.
-    whole_name: Option<String>,
+    pub whole_name: Option<String>,
     /// The alias that carries a view's whole name. PostgreSQL, which runs relaxed SQL, knows it by no other.
     pub stand_in: Option<String>,
     /// Whether it is a function of one column, which its own name then stands for too.
@@ -48,7 +49,11 @@ pub(super) struct Relation {
     pub stored: Vec<String>,
     /// If a join may pad its row with NULLs, a column that is NULL just then.
     pub presence: Option<Column>,
-    columns: Columns,
+    pub columns: Columns,
+    /// Its columns' [former names](super::former_names).
+    pub former: Columns,
+    /// Present if its whole row has other columns than its `*`.
+    pub row: Option<RowOfToday>,
 }
 
 /// One use of a column's name.
@@ -118,8 +123,10 @@ impl Scope {
             stored: Vec::new(),
             presence: None,
             columns: columns.clone(),
+            former: Columns::new(),
+            row: None,
         });
-        Scope { relations: relation.into_iter().collect(), columns }
+        Scope { relations: relation.into_iter().collect(), columns, former: Columns::new() }
     }
 
     /// The columns of a table or a view that goes by its own name.
@@ -134,8 +141,10 @@ impl Scope {
             stored: Vec::new(),
             presence: None,
             columns: columns.clone(),
+            former: Columns::new(),
+            row: None,
         };
-        Scope { relations: vec![relation], columns }
+        Scope { relations: vec![relation], columns, former: Columns::new() }
     }
 
     /// A single row of a table, as [`Table::column`] numbers it.
@@ -158,7 +167,8 @@ impl Scope {
 
     /// Has the names of one column stand for another.
     pub fn replace(&mut self, old: Column, new: Column) {
-        let all = self.relations.iter_mut().flat_map(|relation| &mut relation.columns).chain(&mut self.columns);
+        let all = self.relations.iter_mut().flat_map(|it| it.columns.iter_mut().chain(&mut it.former));
+        let all = all.chain(&mut self.columns).chain(&mut self.former);
         all.filter(|(_, value)| *value == old.into()).for_each(|(_, value)| *value = new.into());
     }
 
@@ -170,6 +180,7 @@ impl Scope {
         }
         self.relations.extend(other.relations);
         self.columns.extend(other.columns);
+        self.former.extend(other.former);
         Ok(())
     }
 
@@ -230,7 +241,8 @@ impl Scope {
     pub fn name_of(&self, column: Column) -> Option<String> {
         let is_it = |(_, value): &&(String, Expr)| *value == Expr::Column(column);
         let qualified = self.relations.iter().find_map(|relation| {
-            relation.columns.iter().find(is_it).map(|(name, _)| format!("{}.{name}", relation.name.text))
+            let mut all = relation.columns.iter().chain(relation.row.iter().flat_map(|row| &row.fields));
+            all.find(is_it).map(|(name, _)| format!("{}.{name}", relation.name.text))
         });
         qualified.or_else(|| self.columns.iter().find(is_it).map(|(name, _)| name.clone()))
     }
@@ -309,223 +321,4 @@ pub(super) fn find<'c>(columns: &'c Columns, name: &str) -> Result<Option<&'c Ex
         (first, None) => Ok(first),
         _ => Err(Error::new(Code::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))),
     }
-}
-
-/// The levels of a statement around the expression that is being bound, by which its names are resolved.
-#[derive(Default)]
-pub(super) struct Scopes {
-    /// The outermost first.
-    pub levels: Vec<QueryLevel>,
-    /// Each use of a column so far, in the order of binding.
-    pub mentions: Vec<ColumnUse>,
-    /// Whether these levels are in a [sealed](crate::seal) query.
-    pub is_sealed: bool,
-    /// Present if they are in a function's body.
-    pub parameters: Option<Parameters>,
-}
-
-impl Scopes {
-    pub(super) fn current(&mut self) -> &mut QueryLevel {
-        self.levels.last_mut().expect("every expression is bound in a level")
-    }
-
-    pub(super) fn enter(&mut self, scope: Scope, clause: Clause) {
-        self.levels.push(QueryLevel {
-            scope,
-            clause,
-            has_group_by: false,
-            has_grouping_sets: false,
-            aggregates: Aggregates::default(),
-            windows: Windows::default(),
-            series: None,
-            series_is_of_parts: false,
-            named_windows: BTreeMap::new(),
-            postponed_windows: Vec::new(),
-        });
-    }
-
-    pub(super) fn leave(&mut self) -> QueryLevel {
-        self.levels.pop().expect("a level was entered")
-    }
-
-    /// The columns of the nearest relation that `relation` or `schema.relation` names.
-    pub(super) fn qualified(&self, path: &[ast::Ident]) -> Result<&Columns> {
-        self.relation(path).map(|relation| &relation.columns)
-    }
-
-    /// That relation itself.
-    pub(super) fn relation(&self, path: &[ast::Ident]) -> Result<&Relation> {
-        let (written, last) = (Name::of_path(path), &path[path.len() - 1].value);
-        let is_meant = |relation: &&Relation| match path {
-            [_] => relation.name.text == *last || relation.stand_in.as_ref() == Some(last),
-            _ => relation.whole_name.as_ref() == Some(&written.text),
-        };
-        let mut levels = self.levels.iter().rev().map(|level| &level.scope.relations);
-        let nearest = levels.find(|relations| relations.iter().any(|relation| is_meant(&relation)));
-        let mut meant = nearest.into_iter().flatten().filter(is_meant);
-        let error = match (meant.next(), meant.next()) {
-            (Some(relation), None) => return Ok(relation),
-            (Some(_), Some(_)) => Error::new(Code::new(b"42P09"), format!("table reference \"{last}\" is ambiguous")),
-            (None, _) => Error::new(Code::UNKNOWN_RELATION, format!("missing FROM-clause entry for table \"{last}\"")),
-        };
-        Err(error.at(written.position))
-    }
-
-    /// The value that `name`, `relation.name` or `schema.relation.name` refers to.
-    pub(super) fn column(&mut self, path: &[ast::Ident]) -> Result<Expr> {
-        let value = self.look_up(path)?.clone();
-        self.mention(&value, start(path[0].span));
-        Ok(value)
-    }
-
-    /// As [`Scopes::column`], without counting as a use. It also finds a parameter.
-    pub(super) fn look_up(&self, path: &[ast::Ident]) -> Result<&Expr> {
-        if let Some((_, value)) = self.parameter(path)? {
-            return Ok(value);
-        }
-        let found = match path {
-            [relation @ .., name] if !relation.is_empty() => find(self.qualified(relation)?, &name.value),
-            _ => {
-                let mut levels = self.levels.iter().rev();
-                let scalar = || self.relation(path).ok().filter(|it| it.is_scalar).map(|it| Ok(&it.columns[0].1));
-                levels
-                    .find_map(|level| find(&level.scope.columns, &path[0].value).transpose())
-                    .or_else(scalar)
-                    .transpose()
-            }
-        };
-        let found = found.and_then(|found| found.ok_or_else(|| self.unknown_column(path)));
-        found.map_err(|error| error.at(start(path[0].span)))
-    }
-
-    /// Whether a column of an outer level takes this name from a relation further in.
-    pub(super) fn hides_a_row(&self, name: &str) -> bool {
-        let without_column = |level: &&QueryLevel| level.scope.columns.iter().all(|(known, _)| known != name);
-        let inner = Vec::from_iter(self.levels.iter().rev().take_while(without_column));
-        inner.len() < self.levels.len()
-            && inner.iter().flat_map(|it| &it.scope.relations).any(|it| it.name.text == name)
-    }
-
-    /// The scope that has this value, if an `ON` is being bound there or further in, and whether it is further in.
-    pub(super) fn home_seen_from_join(&self, value: &Expr) -> Option<(&Scope, bool)> {
-        let join = self.levels.iter().rposition(|level| level.clause == JOIN_CONDITIONS)?;
-        let has_it = |scope: &Scope| {
-            let columns = scope.relations.iter().flat_map(|relation| &relation.columns);
-            columns.chain(&scope.columns).any(|(_, known)| known == value)
-        };
-        let home = self.levels.iter().rposition(|level| has_it(&level.scope)).filter(|home| *home <= join)?;
-        Some((&self.levels[home].scope, home < join))
-    }
-
-    /// Whether the name of this relation means it here, and no other.
-    pub(super) fn is_in_sight(&self, relation: &Name) -> bool {
-        let named = |level: &QueryLevel| {
-            let names = level.scope.relations.iter().map(|known| &known.name);
-            Some(names.filter(|known| known.text == relation.text).cloned().collect::<Vec<_>>())
-                .filter(|it| !it.is_empty())
-        };
-        self.levels.iter().rev().find_map(named).is_some_and(|nearest| nearest == [relation.clone()])
-    }
-
-    /// Notes that the columns of a value are used at this position.
-    pub(super) fn mention(&mut self, value: &Expr, position: u32) {
-        value.walk(&mut |part| {
-            if let Expr::Column(column) = part {
-                self.mentions.push(ColumnUse { column: *column, position, is_before_grouping: false });
-            }
-        });
-    }
-
-    /// Notes that the uses from this one on are of rows and not of groups.
-    pub(super) fn mark_before_grouping(&mut self, first_mention: usize) {
-        self.mentions[first_mention..].iter_mut().for_each(|mention| mention.is_before_grouping = true);
-    }
-
-    fn unknown_column(&self, path: &[ast::Ident]) -> Error {
-        let last = &path[path.len() - 1];
-        let message = match path {
-            [.., relation, _] => format!("column {}.{} does not exist", relation.value, last.value),
-            _ if last.quote_style.is_none() && is_reserved(&last.value) => {
-                return match Self::is_session_word(&last.value) {
-                    true => Error::new(Code::UNKNOWN_FUNCTION, format!("function {} does not exist", last.value)),
-                    false => Error::new(Code::SYNTAX, format!("syntax error at or near \"{}\"", last.value)),
-                };
-            }
-            _ => format!("column \"{}\" does not exist", last.value),
-        };
-        let relations = self.levels.iter().rev().flat_map(|level| &level.scope.relations);
-        let candidates = relations.flat_map(|relation| relation.columns.iter().map(|(name, _)| (&relation.name, name)));
-        let nearest = candidates
-            .map(|(relation, name)| (edit_distance(name, &last.value), relation, name))
-            .filter(|(distance, ..)| *distance <= MAX_MISSPELLING.min(last.value.len() / 2))
-            .min_by_key(|(distance, ..)| *distance);
-        let hint = nearest.map(|(_, relation, name)| {
-            format!("Perhaps you meant to reference the column \"{}.{name}\".", relation.text)
-        });
-        Error { hint, ..Error::new(Code::UNKNOWN_COLUMN, message) }
-    }
-
-    /// Whether a reserved word is a function about the session that is written without parentheses.
-    fn is_session_word(word: &str) -> bool {
-        word.starts_with("current_") || word.ends_with("user")
-    }
-}
-
-impl Binder<'_> {
-    /// Binds something at a level of its own.
-    pub(super) fn within<T>(
-        &mut self,
-        scope: Scope,
-        clause: Clause,
-        bind: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<T> {
-        self.scopes.enter(scope, clause);
-        let bound = bind(self)?;
-        self.scopes.leave();
-        Ok(bound)
-    }
-
-    /// Binds a part of the current level that is another kind of place.
-    pub(super) fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let before = std::mem::replace(&mut self.scopes.current().clause, clause);
-        let bound = bind(self)?;
-        self.scopes.current().clause = before;
-        Ok(bound)
-    }
-
-    /// Binds a definition, which sees no name of the statement around it.
-    pub(super) fn sealed<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let mentions = std::mem::take(&mut self.scopes.mentions);
-        let around = std::mem::replace(&mut self.scopes, Scopes { mentions, is_sealed: true, ..Scopes::default() });
-        let bound = bind(self);
-        self.scopes = Scopes { mentions: std::mem::take(&mut self.scopes.mentions), ..around };
-        bound
-    }
-
-    /// Binds something in a `FROM` that cannot see the items to its left there. Those of a `FROM` further out stay in
-    /// sight, since each `FROM` begins with a level that is no `Lateral` one.
-    pub(super) fn without_lateral<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let seen = self.scopes.levels.iter().rposition(|level| level.clause != Clause::Lateral).map_or(0, |at| at + 1);
-        let hidden = self.scopes.levels.split_off(seen);
-        let bound = bind(self)?;
-        self.scopes.levels.extend(hidden);
-        Ok(bound)
-    }
-}
-
-/// The most edits by which a name that is suggested differs from the one written.
-const MAX_MISSPELLING: usize = 3;
-
-/// Levenshtein's, over as much of each name as PostgreSQL keeps.
-fn edit_distance(a: &str, b: &str) -> usize {
-    let b = truncated(b).as_bytes();
-    let mut row: Vec<usize> = (0..=b.len()).collect();
-    for (i, from) in truncated(a).bytes().enumerate() {
-        let mut diagonal = std::mem::replace(&mut row[0], i + 1);
-        for (j, to) in b.iter().enumerate() {
-            let best = (diagonal + usize::from(from != *to)).min(row[j] + 1).min(row[j + 1] + 1);
-            diagonal = std::mem::replace(&mut row[j + 1], best);
-        }
-    }
-    row[b.len()]
 }

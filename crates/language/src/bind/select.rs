@@ -10,6 +10,7 @@ use super::character::TextType;
 use super::declared::{Declarations, Declared};
 use super::expr::{blame, negated_number};
 use super::folded_case::Limit;
+use super::former_names;
 use super::group::{AboveGroups, has_grouping_sets};
 use super::naming::{cast_name, column_name, fallback_column_name, position, star_position, unparenthesized};
 use super::nested::check_comparable;
@@ -38,6 +39,8 @@ pub(super) struct Target {
     pub casts: usize,
     /// It is empty but under grouping sets.
     pub wording: Wording,
+    /// Those that a `*` hands on.
+    former_names: Vec<String>,
 }
 
 impl Target {
@@ -51,6 +54,7 @@ impl Target {
             text_type: TextType::TextOrVarchar,
             casts: 0,
             wording: Wording::default(),
+            former_names: vec![],
         }
     }
 
@@ -106,6 +110,7 @@ impl Binder<'_> {
         self.define_windows(&select.named_window)?;
         let mut targets = self.targets(&select.projection).map_err(here)?;
         let width = targets.len();
+        let former_names = targets.iter_mut().map(|target| std::mem::take(&mut target.former_names)).collect();
         let mut plan = self.filtered_sources(select, items, moved)?;
         let mut having = self.having(select.having.as_ref())?;
         let places = self.sort_targets(tail.order.iter().map(|item| &item.expr), &mut targets, width)?;
@@ -222,8 +227,9 @@ impl Binder<'_> {
         columns.iter().zip(planned).for_each(|(column, (limit, constant))| self.note_output(*column, limit, constant));
         columns.iter().zip(text_types).for_each(|(column, ty)| self.declarations.set_text_type(*column, ty));
         self.last_aggregates = folds;
-        let output = |((name, untyped), column)| Output { name, column, untyped };
-        Ok(BoundQuery { plan, outputs: labels.into_iter().zip(columns).map(output).take(width).collect() })
+        let output = |((name, untyped), column)| Output { name, column, untyped, former_names: vec![] };
+        let outputs = labels.into_iter().zip(columns).map(output).take(width).collect();
+        Ok(BoundQuery { plan, outputs }.with_former_names(former_names))
     }
 
     fn having(&mut self, clause: Option<&ast::Expr>) -> Result<Vec<Expr>> {
@@ -313,25 +319,26 @@ impl Binder<'_> {
             text_type,
             casts,
             wording,
+            former_names: vec![],
         })
     }
 
     fn expand(&mut self, star: &SelectItem) -> Result<Vec<Target>> {
-        let (columns, options) = match star {
+        let (columns, former, options) = match star {
             SelectItem::Wildcard(options) => {
                 let scope = &self.scopes.current().scope;
                 if scope.relations.is_empty() && scope.columns.is_empty() {
                     return Err(Error::new(Code::SYNTAX, "SELECT * with no tables specified is not valid"));
                 }
                 scope.relations.iter().for_each(|relation| self.reporter.note_whole(&relation.stored));
-                (scope.columns.clone(), options)
+                (scope.columns.clone(), scope.former.clone(), options)
             }
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
                 let path: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).cloned().collect();
                 self.switches.note_relation(&path, &self.scopes);
                 self.switches.note_star(start(options.wildcard_token.0.span), &path, &self.scopes);
                 self.reporter.note_whole(&self.scopes.relation(&path)?.stored);
-                (self.scopes.qualified(&path)?.clone(), options)
+                (self.scopes.qualified(&path)?.clone(), self.scopes.relation(&path)?.former.clone(), options)
             }
             _ => return Err(Error::unsupported("this kind of select item")),
         };
@@ -351,6 +358,7 @@ impl Binder<'_> {
             declared: declared(&self.declarations, &value),
             limit: self.limit_from_below(&value, declared(&self.declarations, &value)),
             text_type: text_type(&self.declarations, &value),
+            former_names: former_names::of_value(&former, &value),
             ..Target::new(name, value)
         };
         Ok(columns.into_iter().map(target).collect())

@@ -36,11 +36,13 @@ pub struct Shown {
     pub not_null: bool,
     /// Of the relation's own column that has its values, or why none has.
     pub position: Result<usize>,
+    /// The error for calling it by its name, whether or not its values are needed.
+    pub if_named: Option<Error>,
 }
 
 impl Shown {
     pub fn of(column: &TableColumn, position: Result<usize>) -> Shown {
-        Shown { name: column.name.clone(), ty: column.ty, not_null: column.not_null, position }
+        Shown { name: column.name.clone(), ty: column.ty, not_null: column.not_null, position, if_named: None }
     }
 }
 
@@ -77,11 +79,20 @@ impl Binder<'_> {
         (Plan::Scan { source: Source::Named(name.to_owned()), columns }, sources)
     }
 
+    /// Fails if a name has been found to mean this value, which is that of a column that must not be [named](Shown::if_named).
+    pub(super) fn check_may_be_named(&self, name: &str, value: &Expr) -> Result<()> {
+        let Expr::Column(column) = value else { return Ok(()) };
+        let shown = self.builder.lacking.get(column).and_then(|(of, place)| self.relations.shown(of)?.get(*place));
+        shown.filter(|it| it.name == name).and_then(|it| it.if_named.clone()).map_or(Ok(()), Err)
+    }
+
     /// The row that a plain change of this relation sees, and the errors of the columns that it lacks. Those are numbered after the table's own.
     pub(super) fn changed_row(&self, name: &str, table: &Table) -> (Columns, Vec<Error>) {
-        let Some(shown) = self.relations.is_stored_name(name).then(|| self.relations.shown(name)).flatten() else {
-            return (Scope::row_of(table), vec![]);
-        };
+        let Some(shown) = self.relations.shown(name) else { return (Scope::row_of(table), vec![]) };
+        if !self.relations.is_stored_name(name) {
+            let own = shown.iter().filter_map(|it| it.position.as_ref().ok());
+            return (own.map(|at| (table.columns[*at].name.clone(), table.column(*at).into())).collect(), vec![]);
+        }
         let (mut row, mut lacking) = (Columns::new(), vec![]);
         for Shown { name, ty, position, .. } in shown {
             let column = position.as_ref().map(|position| table.column(*position)).unwrap_or_else(|error| {

@@ -7,7 +7,8 @@ use exact::{Error, Result, Type, Value};
 use sqlparser::ast::{self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableFactor, VisitorMut};
 
 use super::{Operator, OperatorKind, Wording, string_literal};
-use crate::bind::naming::{body_position, operands_of, position, source_position, unparenthesized};
+use crate::bind::naming::{body_position, operands_of, position, source_position, star_position, unparenthesized};
+use crate::bind::row_of_today::renames_in;
 use crate::syntax::start;
 use crate::{Name, Parameter, parse, quote};
 
@@ -44,6 +45,7 @@ impl VisitorMut for Editor<'_> {
 
     /// A column that is named after something in it keeps that name when this gives way to something else.
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        self.add_columns_for_rows(select);
         for item in &mut select.projection {
             if let ast::SelectItem::UnnamedExpr(expr) = item
                 && let Some(name) = noted(&self.wording.notes.column_names, position(expr))
@@ -65,6 +67,9 @@ impl VisitorMut for Editor<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if let Expr::Function(call) = expr {
+            self.read_rows_from_columns(call);
+        }
         self.order_call(expr);
         ControlFlow::Continue(())
     }
@@ -155,7 +160,39 @@ impl<'a> Editor<'a> {
     }
 
     fn sealed_row(&self, name: &ast::Ident) -> Option<&'a String> {
-        noted(&self.wording.notes.sealed_rows, Some(start(name.span)))
+        let (notes, at) = (&self.wording.notes, Some(start(name.span)));
+        noted(&notes.rows_of_today, at).or_else(|| noted(&notes.sealed_rows, at))
+    }
+
+    /// Has a subquery give its row of today as a further column, which no `*` may take.
+    fn add_columns_for_rows(&self, select: &mut ast::Select) {
+        let notes = &self.wording.notes;
+        let item = |sql: &String| ast::SelectItem::UnnamedExpr(Expr::Identifier(ast::Ident::new(sql)));
+        for own in select.projection.iter_mut().filter(|_| !notes.columns_for_rows.is_empty()) {
+            *own = noted(&notes.stars, star_position(own)).map_or(own.clone(), item);
+        }
+        let alias = renames_in(select).map(|(alias, _)| alias);
+        select.projection.extend(notes.columns_for_rows.iter().filter(|it| Some(it.0) == alias).map(|it| item(&it.1)));
+    }
+
+    /// Prepares a call for being given such columns. One that is written as `p.*` becomes a name.
+    fn read_rows_from_columns(&self, call: &mut ast::Function) {
+        let ast::FunctionArguments::List(list) = &mut call.args else { return };
+        let is_row = |at: Option<u32>| noted(&self.wording.notes.rows_of_today, at).is_some();
+        for argument in &mut list.args {
+            let ast::FunctionArg::Unnamed(argument) = argument else { continue };
+            if let ast::FunctionArgExpr::QualifiedWildcard(name) = argument
+                && let Some(first) = name.0[0].as_ident().filter(|first| is_row(Some(start(first.span))))
+            {
+                *argument = ast::FunctionArgExpr::Expr(Expr::Identifier(first.clone()));
+            }
+            if matches!(argument, ast::FunctionArgExpr::Expr(value) if is_row(position(unparenthesized(value))))
+                && let Some(ast::ObjectNamePart::Identifier(name)) = call.name.0.last_mut()
+                && name.value == "row_to_json"
+            {
+                name.value = "to_json".into();
+            }
+        }
     }
 
     fn relaxed(&self, kinds: &[OperatorKind], at: Option<u32>) -> Option<&'a Operator> {
@@ -165,6 +202,7 @@ impl<'a> Editor<'a> {
     /// Whether a call, a placeholder or a row in the expression is to be written as something that has another name.
     fn replaces_part_of(&self, expr: &Expr) -> bool {
         let is_replaced = |part: &Expr| match part {
+            Expr::Function(_) if !self.wording.notes.rows_of_today.is_empty() => true,
             Expr::Function(call) => {
                 self.present(call).is_some() || self.tie_breakers(call).is_some_and(|it| it.needs_peers)
             }

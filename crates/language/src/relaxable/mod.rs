@@ -75,6 +75,10 @@ pub(crate) struct Notes {
     pub stand_ins: Vec<(u32, String)>,
     /// What to write for each name in a [sealed](crate::seal) query that stands for a relation's row.
     pub sealed_rows: Vec<(u32, String)>,
+    /// The column to write for each name that stands for a [row of today](crate::ROW_OF_TODAY), which plain SQL does not have.
+    pub rows_of_today: Vec<(u32, String)>,
+    /// Those columns, each by the alias of the subquery that is to have it.
+    pub columns_for_rows: Vec<(u32, String)>,
     /// The relations of outer queries that a name in an `ON` reads.
     pub outer_relations: Vec<(u32, Name)>,
     /// What each output column without an alias is called.

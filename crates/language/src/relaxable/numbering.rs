@@ -29,7 +29,7 @@ const NULLS: &str = "no places";
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct NewNames {
     /// Sets them apart from the query's own.
-    prefix: String,
+    pub prefix: String,
 }
 
 impl NewNames {

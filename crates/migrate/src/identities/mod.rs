@@ -136,7 +136,8 @@ impl<'a> Identities<'a> {
             let now = self.old.get(&input.name).filter(|now| structure(now) == input.structure);
             let ids = now.into_iter().flat_map(columns_of).map(|column| column.1).chain(std::iter::repeat(Id::UNKNOWN));
             let columns = input.columns.iter().zip(ids);
-            let columns = columns.map(|(name, id)| tables::BoundColumn { name: name.clone(), id, is_used: true });
+            let columns =
+                columns.map(|(name, id)| tables::BoundColumn { name: name.clone(), id, is_used: true, ty: None });
             Binding { name: input.written.clone(), id: now.map_or(Id::UNKNOWN, id_of), columns: columns.collect() }
         };
         view.inputs.iter().map(binding).collect()

@@ -10,8 +10,8 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use exact::{Code, Error, Type, ZoneRules};
-use language::{Argument, Command, CursorCommand, Field, Statement};
+use exact::{Code, Dates, Error, Type, ZoneRules};
+use language::{Argument, Command, CursorCommand, Field, Statement, with_literals_as_stored};
 use pgwire::messages::data::NoData;
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
@@ -36,6 +36,8 @@ const PARAMETER_BYTES: usize = 16;
 /// Kept as text, since a connection may have thousands and a syntax tree is large.
 pub struct Prepared {
     text: String,
+    /// The settings at its `Parse`, under which a query's or a change's literals are always read.
+    dates: Option<Dates>,
     /// Whether it has a scenario, each of whose statements gives the parameters types of its own.
     has_scenario: bool,
     /// As the client gave them, which is how it expects to hear them again.
@@ -49,8 +51,8 @@ pub struct Prepared {
 #[derive(Default)]
 pub struct PreparedStatements {
     by_name: HashMap<String, Arc<Prepared>>,
-    /// The tree of the statement that was used last, which is usually used next.
-    latest: Option<(Arc<Prepared>, Arc<Parsed>)>,
+    /// The tree of the statement that was used last, which is usually used next, and the settings that it is for.
+    latest: Option<(Arc<Prepared>, Arc<Parsed>, Dates)>,
 }
 
 /// A prepared statement with its parameters' values.
@@ -93,6 +95,12 @@ impl Prepared {
     }
 }
 
+/// Whether PostgreSQL reads the command's literals when that is prepared, and not when it is run.
+fn is_analysed_at_once(command: &Command) -> bool {
+    matches!(command, Command::Insert(_) | Command::Change(_))
+        || (command.what_if().is_some() && !matches!(command, Command::CopyTo(_)))
+}
+
 impl Portal {
     /// One for a cursor's rows, which is yet to be given them.
     pub(super) fn of_cursor(
@@ -107,6 +115,7 @@ impl Portal {
         let described = Described { description, parameter_types: vec![], column_types: cursor.types.clone() };
         let prepared = Arc::new(Prepared {
             text: String::new(),
+            dates: None,
             has_scenario: false,
             oids: vec![],
             declared: vec![],
@@ -141,7 +150,7 @@ impl PreparedStatements {
 
     /// To be called before waiting for the client, so that others can have the room.
     pub fn forget_large_tree(&mut self) {
-        self.latest.take_if(|(_, parsed)| !parsed.reservation.is_free());
+        self.latest.take_if(|(_, parsed, _)| !parsed.reservation.is_free());
     }
 
     fn insert(&mut self, name: String, prepared: Arc<Prepared>) -> exact::Result<()> {
@@ -181,15 +190,17 @@ impl Connection {
         declared.resize(count, None);
         let _kept =
             self.conversation.session.memory().keep(name.len() + parse.query.len() + count * PARAMETER_BYTES)?;
+        let dates = self.conversation.session.dates();
         let prepared = Arc::new(Prepared {
             text: parse.query,
+            dates: parsed.statements.iter().any(|it| is_analysed_at_once(&it.command)).then_some(dates),
             has_scenario: parsed.statements.iter().any(|it| it.command.what_if().is_some_and(Option::is_some)),
             oids: parse.type_oids,
             declared,
             description: OnceLock::new(),
             _kept,
         });
-        self.prepared.latest = Some((prepared.clone(), Arc::new(parsed)));
+        self.prepared.latest = Some((prepared.clone(), Arc::new(parsed), dates));
         if !name.is_empty() {
             self.description(&prepared).await?;
         }
@@ -199,11 +210,19 @@ impl Connection {
     }
 
     async fn tree(&mut self, prepared: &Arc<Prepared>) -> Result<Arc<Parsed>> {
-        let parsed = match self.prepared.latest.take().filter(|(latest, _)| Arc::ptr_eq(latest, prepared)) {
-            Some((_, parsed)) => parsed,
-            None => Arc::new(self.socket.attend(self.conversation.parse(&prepared.text)).await??),
+        let dates = self.conversation.session.dates();
+        let parsed = match self.prepared.latest.take().filter(|it| Arc::ptr_eq(&it.0, prepared) && it.2 == dates) {
+            Some((_, parsed, _)) => parsed,
+            None => {
+                let mut text = None;
+                if let Some(own) = prepared.dates.filter(|own| *own != dates) {
+                    let tagging = async { with_literals_as_stored(&prepared.text, own, dates) };
+                    text = Some(self.socket.attend(self.conversation.govern(tagging)).await??);
+                }
+                Arc::new(self.socket.attend(self.conversation.parse(text.as_ref().unwrap_or(&prepared.text))).await??)
+            }
         };
-        self.prepared.latest = Some((prepared.clone(), parsed.clone()));
+        self.prepared.latest = Some((prepared.clone(), parsed.clone(), dates));
         Ok(parsed)
     }
 

@@ -19,7 +19,11 @@ const TABLES: &str = r#"
     CREATE SCHEMA old; CREATE TABLE old.calls (x integer); INSERT INTO old.calls VALUES (1);
     CREATE SCHEMA shown; CREATE VIEW shown.calls AS SELECT id, paid AS settled FROM public.calls;
     CREATE VIEW cards AS SELECT id, to_jsonb((s)) AS card, to_json(ROW(s, 1))::text AS pair, n FROM calls s,
-        (SELECT n FROM jsonb_array_elements('[5]') n) e WHERE to_jsonb(s) @> '{"paid": true}'"#;
+        (SELECT n FROM jsonb_array_elements('[5]') n) e WHERE to_jsonb(s) @> '{"paid": true}';
+    CREATE TABLE plans (id integer, fee integer); INSERT INTO plans VALUES (1, 5), (2, 6);
+    CREATE VIEW docs AS SELECT *, to_jsonb(p) AS doc, row_to_json(p.*)::text AS line, to_json(ROW(p))::text AS pair FROM plans p WHERE fee < 6;
+    CREATE VIEW listed AS SELECT json_agg(p)::text AS list FROM shops LEFT JOIN plans p ON p.id = shops.id WHERE region < 0;
+    ALTER TABLE plans RENAME fee TO price; ALTER TABLE plans ADD tax integer DEFAULT 2"#;
 
 /// Captures each query, and reruns every explanation of the row that its condition asks for.
 fn assert_explanations_hold(questions: &[(&str, &str)]) {
@@ -73,6 +77,11 @@ fn a_row_in_a_view_is_written_so_that_no_outer_column_takes_its_name() {
         ("SELECT v.* FROM (SELECT 1 AS s, 2 AS n) o, LATERAL (TABLE cards) v", "id = 7"),
         ("SELECT (SELECT json_agg(c)::text FROM cards c WHERE id = s) AS t FROM (SELECT 7 AS s) o", "t IS NOT NULL"),
     ]);
+}
+
+#[test]
+fn a_views_row_of_an_altered_table_is_that_of_today() {
+    assert_explanations_hold(&[("TABLE docs", "doc ->> 'price' = '6'"), ("TABLE listed", "list LIKE '%tax%'")]);
 }
 
 #[test]

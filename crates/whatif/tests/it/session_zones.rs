@@ -372,3 +372,29 @@ fn files_are_read_and_written_in_the_zone() {
     node.write("folders/at=2026-02-01/file", "1\n");
     assert_eq!(node.copy("(fee) FROM '~/folders' CSV"), "2026-02-01 00:00:00+01|1");
 }
+
+#[test]
+fn a_prepared_statement_keeps_the_instants_that_it_was_prepared_with() -> Result<()> {
+    use crate::raw::{self, Raw};
+    let service = Service::start(WHATIF, 1)?;
+    let mut client = Raw::connect(&service.addresses()[0]);
+    client.exchange(&[raw::query("CREATE TABLE calls (started timestamptz)")], b'Z');
+    let statements = [
+        ("add", "INSERT INTO calls VALUES ('2026-03-31 20:00')"),
+        (
+            "ask",
+            "SELECT count(*) || ' at ' || min(started) FROM calls WHERE started BETWEEN '2026-03-31 20:00' AND '2026-04-01'",
+        ),
+    ];
+    for (name, sql) in statements {
+        client.exchange(&[raw::parse(name, sql, &[]), raw::sync()], b'Z');
+    }
+    for (zone, shown) in [("Asia/Tokyo", "1 at 2026-04-01 05:00:00+09"), ("UTC", "2 at 2026-03-31 20:00:00+00")] {
+        client.exchange(&[raw::query(&format!("SET TIME ZONE '{zone}'"))], b'Z');
+        let mut run =
+            |name| client.exchange(&[raw::bind("", name, false, &[]), raw::execute("", 0), raw::sync()], b'Z');
+        let replies = [run("add"), run("ask")].concat();
+        assert!(replies.iter().any(|reply| reply.ends_with(shown)), "{replies:?}");
+    }
+    Ok(())
+}
