@@ -14,12 +14,27 @@ The rule was first "compute it once, and keep the rows". That was not built.
 | One plan for a `MERGE`, with a left join | Its insertions would pass through one node, and no longer stay in their shards. It does nothing for scenarios. |
 | Remember each subquery's rows for the statement | A sweep's points run different plans over the same sum, as under `HAVING sum(x) > $t`, and a long list of keys is read by each holder. Neither has rows to remember. |
 | Make the plans repeatable, with terms added from the least up | Built first, in b10fe8be, since the copies of a `WITH` query already get it, and it gives a sum that PostgreSQL could give. But it holds a group's terms in one node's memory. One sum of 20 million floats got `53200` on a node of 1 GiB, where 0.6 answers. We had guessed that it would take five times as many. |
-| **Make them repeatable, with exact sums** | Chosen. Terms are added as their shortest decimals, in their shards and in no order, and rounded once. Ties of windows and limits go by spelling. Every plan, node and retry then agrees, and nothing is kept. |
+| Make them repeatable, with exact sums | Built second, in 0c317fb7, and [given up](#sums-that-postgresql-can-give). Terms are added as their shortest decimals, in their shards and in no order, and rounded once. Ties of windows and limits go by spelling. Every plan, node and retry then agrees, and nothing is kept. |
 
 We had first rejected exact sums, since 0.1 + 0.2 would be 0.3, which PostgreSQL gives in no order, and a numeric has no NaN. The least and the greatest term mend both: their sum in floats is the answer for two terms, and wherever one is not finite.
 
 **Cost.** Each term is converted to a text and a numeric; we have not timed that. With three terms or more, the last digits are those of the true sum, which may be none of PostgreSQL's: three times 0.1 is 0.3. A `WITH` query outside such statements keeps its sorted sum, so that no answer of 0.6 changes.
 A `MERGE` with one plan that acts, and a scenario with one database, compute their source once and are left as they were.
+
+## Sums that PostgreSQL can give
+
+The exact sum was a wrong choice. Ten times 0.1 is 0.9999999999999999 in every order, so `floor` of it stored 1 where PostgreSQL and 0.6 store 0.
+
+To compute the source once was weighed again, and fails as before: a subquery in `ON` has another domain in each plan, and a sweep's points share no plan. So the sum has to be a function of its bag of terms that some order of additions gives, and that needs no group in one memory.
+
+| Option | |
+|---|---|
+| Sorted up to some size, and exact beyond | A million times 0.1 is still wrong. |
+| A sorted sum for each hash of the terms, and then one of those | Twenty million equal terms have one hash. And for four terms it may give (a + b) + (c + d), which no order does. |
+| An aggregate that streams over a sort | All terms would still be gathered on one node. |
+| **Count equal terms, and add up first only the lots that are large** | Chosen. Up to about 200,000 different terms, however often each comes, it is the sum from the least up. Beyond, it is a sum of partial sums, as PostgreSQL's parallel workers make it. |
+
+The sum of 20 million floats on 1 GiB has not been run again with this plan; the test has 265,000. Two statements can still differ in the last digits, as a scenario that is asked of one capture and of two may. So can two runs of one plain query.
 
 ## `RETURNING`
 

@@ -38,6 +38,15 @@ The step now inherits an order like any plan, over a last round that is sorted. 
 | The executors number each round | Numbers of different shards do not compare, and circuits would need them too. |
 | **A window in the step numbers the round** | One key, and no executor changes. Such a recursion runs on one node and has no circuit by rounds. `sources()` takes the window out again. |
 
+## Through sorts, windows and joins
+
+A tester then lost a list's order behind a keyed join, a window and an `ORDER BY`. SQL leaves all three open, and PostgreSQL reverses a side that it hashes. But what it usually gives is the list's order, and by value is an order that it never gives.
+
+To let every sort over runs inherit would have added a window to each `FROM t, generate_series(1, 12) m ORDER BY id, m`, and put its captures in doubt. So `inherit/members.rs` follows the columns that come from each series, and a sort inherits only if
+its keys read none of them, and if ties by value would give another order. For a rising series they give the same.
+
+A client's `LIMIT` over a join that has runs sorted the whole product. To stream it, as 0.6 did, would rest on the executor's choice of sides. Instead it takes as many leading rows as the limit, among those that have a partner, and sorts only their runs.
+
 ## Wrong guesses
 
 Five of the first forty test queries differed from PostgreSQL, and in each it was PostgreSQL that lost the order: it sorts to group or to partition, and its sort is not stable. Those tests now take one key.

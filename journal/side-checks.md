@@ -33,7 +33,7 @@ Terms for 100,000 calls and 10 plans.
 
 Any other failing function of a fixed and a changing value keeps a term for each fixed one.
 
-A capture of 0.5 has no checks in its terms. Its rows are right, so it is not put in doubt. Reruns take today's plan, and the next refresh starts afresh.
+A capture of 0.5 has no checks in its terms. Its rows are right, so at first it was not put in doubt. But it then [answered where its rerun fails](bugs/older_capture_answers_where_its_rerun_fails.md), so now it is.
 
 ## What a query pays
 
@@ -54,3 +54,14 @@ Of 69 statements of this and three further kinds, 0.6 had missed an error in ove
 *Wrong guesses.* That the decorrelated query could be searched: a `LIMIT` has become a window by then, and a search a hash join, and both seem to read every row.
 That a subquery is a partner like any other of the rows that ask: `9 IN (… WHERE s.k = o.k)` then checked only the rows with `o.k = 9`.
 That a check which is joined to the answer always runs: the optimiser, the table executor and the gates over terms each had a way to drop it along with an empty answer.
+
+## Recursions
+
+Nearly every recursion can fail, since `n + 1` can. A check for each would double them all. But the answer computes a recursion whole unless a condition moves to its seed, so only then is there one.
+Under a limit or a search there is none: the first try computes its checks in any case, and such a recursion need not end.
+
+A step's whole parts were first to get their checks inside the step. That reads the last round twice, so the step would no longer go row by row, and would lose its partitions, its circuit and `sources()`.
+A step that goes row by row sees each of the recursion's rows once. So it is searched as an ordinary plan over all of them, and its checks stand beside the whole query.
+
+The rule was to derive "is computed whole" by one exhaustive match. `Search::input` is that match, and has lost its catch-all arm. What was missing were cases in it: a sort above a held check, a limit that only a failing row would fill, and a left join that PostgreSQL cannot leave out.
+Three bounds dropped checks in silence. Two were meant for gates, which double with each subquery; a check's grow only with the square of the query, so they are now one bound that refuses.

@@ -1,6 +1,6 @@
 # array_agg over unnest still sorts a list by value if the view with the list is a join's right side, or a window or an ORDER BY of the row's key lies between. 0.6 too
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of the fixes of orders and explanations (a model)
 
@@ -8,6 +8,8 @@ Found by: a tester of the fixes of orders and explanations (a model)
 
 **Cause.** Order::of (build/inherit/mod.rs) drops the runs of a keyed join's right side, and those under a Sort or a Window.
 
-**Fix.** None yet.
+**Fix.** A side that has runs keeps them in any join, right and full ones too. A sort or a window whose keys do not read a run's members [leaves them in their order](../runs-of-rows.md#through-sorts-windows-and-joins).
 
-**Test.** `bugs/open/wrong/list_still_comes_sorted_by_value_behind_a_join_or_a_window.py`, which is expected to fail.
+**Test.** `dialect/runs.sql`, `a_list_is_rebuilt_whatever_lies_between` in `random_forms.rs`, and `joined` in `whatif-bench fuzz --orders`.
+
+**Cost.** One more window where such an order shows. Earlier captures of such queries are in doubt.

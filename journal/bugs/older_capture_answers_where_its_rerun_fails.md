@@ -1,6 +1,6 @@
 # After the upgrade from 0.5, a capture answers a scenario on which its own rerun, a new capture and PostgreSQL fail
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -11,6 +11,8 @@ sum, the rest 22012.
 checks. So `carry_over` keeps the terms, which have none, and gives no doubt. `EARLIER` names the program of version 0.5. A rerun with a notice, or terms that
 are made again, both mend it.
 
-**Fix.** None yet.
+**Fix.** A capture whose terms have fewer side checks than its query has today is in doubt, whichever version last migrated it. So it is rerun until it is refreshed or accepted.
 
-**Test.** `bugs/long/wrong/older_capture_answers_where_its_rerun_fails.py`, which is expected to fail.
+**Test.** `shapes.materialised` in `migration_from_0_5.rs`.
+
+**Cost.** Such captures need a refresh after the upgrade.

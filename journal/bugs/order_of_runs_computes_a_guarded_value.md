@@ -1,13 +1,15 @@
 # array_agg beside a series gets 22P02 for a subquery's cast that a CASE guards
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of the fixes of orders and explanations (a model)
 
 **How it showed.** New: 0.6 and PostgreSQL answer.
 
-**Cause.** by reading, order_of_runs (build/inherit/expose.rs) makes every column that is read above a sort key, so it is computed for all rows.
+**Cause.** `order_of_runs` made every column that is read above a key of its window, which computed it for all rows.
 
-**Fix.** None yet.
+**Fix.** A subquery's column that can fail counts in a row's identity as NULL where it fails, and is itself computed after the window (`past_numbers_of_runs`). So a guard or a join that comes later spares it as before. A column that an equality reads stays, since a comma join's key has to pass the window.
 
-**Test.** `bugs/open/refused/order_of_runs_computes_a_guarded_value.py`, which is expected to fail.
+**Test.** The last section of `dialect/runs.sql`.
+
+**Cost.** Such a column is computed three times where the order of runs shows.

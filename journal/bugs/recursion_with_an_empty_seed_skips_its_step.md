@@ -1,6 +1,6 @@
 # A recursion whose seed has no row gives none, though its step has a branch that needs no earlier row
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ that empties the list gives NULL for 50. Control: the list has a row.
 **Cause.** Run::recursion in term_executor/src/recursion.rs and RecursionStep::start in table_executor/src/recursion.rs stop at the first round without rows,
 also if that is the seed.
 
-**Fix.** None yet.
+**Fix.** Both executors run the step once, unless it can make no row of an empty round (`Recursion::needs_a_seed`, an exhaustive match). An earlier version's capture of such a recursion is in doubt.
 
-**Test.** `bugs/open/wrong/recursion_with_an_empty_seed_skips_its_step.py`, which is expected to fail.
+**Test.** The last section of `dialect/whole_parts.sql`, and `unseeded` in `whatif-bench fuzz --orders`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # relaxed_sql lacks the row on PostgreSQL, if the capture reads a view from another time zone that has an array literal of instants
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ session's zone. Control: the same view with a single instant.
 
 **Cause.** post_visit_value in language/src/relaxable/editor.rs writes a stored literal with its offset, unless it has a brace.
 
-**Fix.** None yet.
+**Fix.** The binder notes each stored literal with its text, and so each member of an array after `ANY`. All are written with their offsets.
 
-**Test.** `bugs/open/wrong/relaxed_sql_moves_a_views_array_of_instants.py`, which is expected to fail.
+**Test.** `relaxed_sql_gives_its_row_in_postgresql` in `random_forms.rs`.
+
+**Cost.** None.

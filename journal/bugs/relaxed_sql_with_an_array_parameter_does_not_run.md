@@ -1,6 +1,6 @@
 # relaxed_sql is a syntax error on PostgreSQL if the query takes a member of a parameter, as in $rates[tier]
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -8,6 +8,8 @@ Found by: a tester of 0.6 (a model)
 
 **Cause.** Editor::filled in language/src/relaxable/editor.rs. Our own parser takes the form, so the check before it is returned passes.
 
-**Fix.** None yet.
+**Fix.** A parameter that has a subscript or a slice is written in parentheses.
 
-**Test.** `bugs/open/wrong/relaxed_sql_with_an_array_parameter_does_not_run.py`, which is expected to fail.
+**Test.** `relaxed_sql_gives_its_row_in_postgresql` in `random_forms.rs`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A MERGE stores 1 for floor(sum) of ten floats of 0.1
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of the fixes of overloads and writes (a model)
 
@@ -10,6 +10,8 @@ and 1 for the same capture asked beside another. Control: a MERGE of one clause.
 **Cause.** `exact_sum` (crates/language/src/build/repeatable.rs, 0c317fb7) adds the floats' shortest decimals, which gives a sum that no order of additions
 does.
 
-**Fix.** None yet.
+**Fix.** A repeated sum adds its terms as floats, from the least up. Equal terms are counted first, and only a group with some hundred thousand different terms is added in [lots](../one-source.md#sums-that-postgresql-can-give). A `WITH` query that is used twice has the same sum, so there is one way in the place of two.
 
-**Test.** `bugs/open/wrong/repeated_sum_of_floats_is_one_that_postgresql_cannot_give.py`, which is expected to fail.
+**Test.** `a_repeated_sum_is_postgresqls_wherever_that_has_only_one` and `a_repeated_sum_takes_every_term_of_small_and_large_lots` in `repeated_sources.rs`.
+
+**Cost.** Each such sum reads its rows once more, and sorts its different terms twice.

@@ -1,6 +1,6 @@
 # An `ORDER BY` sorts the members of a set in its own select list by value
 
-State: open
+State: mended
 Class: wrong
 Found by: a developer (a model), while mending [the order of lists](unnest_loses_the_order_of_its_array.md)
 
@@ -8,7 +8,8 @@ Found by: a developer (a model), while mending [the order of lists](unnest_loses
 
 **Cause.** `Binder::finish` breaks the ties of an `ORDER BY` by the other output columns, and the member is one of those.
 
-**Fix.** None yet. The ties have to go by the columns that do not read the set, and then by the [run](../runs-of-rows.md). Relaxed SQL and the fuzzer's reference both spell ties out by the
-output columns, which makes PostgreSQL sort the members too, so both have to change with it. Until then, sort in a subquery, or use `WITH ORDINALITY`.
+**Fix.** If no key reads the members, ties go by the other output columns and then by the [run](../runs-of-rows.md#through-sorts-windows-and-joins). Relaxed SQL does not name the members either, so PostgreSQL makes the set after its sort.
 
-**Test.** `bugs/open/wrong/sort_shuffles_the_members_of_a_select_lists_set.py`, which is expected to fail.
+**Test.** `dialect/runs.sql`, `relaxed_sql_gives_its_row_in_postgresql` in `random_forms.rs`, and `leading_member` in `whatif-bench fuzz --orders`.
+
+**Cost.** One more window over the rows that have the lists. Earlier captures of such queries are in doubt.

@@ -1,6 +1,6 @@
 # A scenario that changes nothing gives another median than the capture itself: 3.00 for 3
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -12,6 +12,8 @@ but they differ from each other.
 forms). Values that are equal and yet differ still tie, and then keep the order of the stored terms. Only group keys, `min` and `max` have a rule for them
 (P128).
 
-**Fix.** None yet.
+**Fix.** A limit's sort, and a window whose function tells peers apart, end with a key for the spelling of each value that has several: its scale, for a numeric. That was done only for parts which are computed twice. A percentile and `mode` show the spelling that `min` would, so they need no key.
 
-**Test.** `bugs/open/wrong/tie_of_equal_values_changes_with_the_way_it_is_answered.py`, which is expected to fail.
+**Test.** `golden/ties_of_equal_values.slt`.
+
+**Cost.** One more key for each column of plain `numeric`, a float, an interval or `jsonb` that such an order has. Earlier captures stay trusted, and take the rule at their next refresh.

@@ -1,6 +1,6 @@
 //! Small expressions and plans whose types are known to fit.
 
-use exact::{Column, Expr, Function, Type};
+use exact::{Column, Expr, Function, Type, Value};
 
 use crate::{Fresh, JoinKind, Plan};
 
@@ -39,6 +39,29 @@ pub fn only_if(condition: Expr, value: Expr) -> Expr {
     }
     let null = Expr::null(value.ty());
     choose(condition, value, null)
+}
+
+/// Whether computing the value raises an error.
+pub fn fails(value: Expr) -> Expr {
+    test(Function::Fails, vec![value])
+}
+
+/// The value, but NULL where it would fail.
+pub fn unless_failing(value: Expr) -> Expr {
+    choose(fails(value.clone()), Expr::null(value.ty()), value)
+}
+
+/// A sort key that tells the column's equal values apart, such as 3 and 3.00. Absent if its type has none.
+pub fn spelling_key(column: Column) -> Option<Expr> {
+    let text = || Expr::from(column).spelling().ok();
+    match column.ty {
+        ty if !ty.has_synonyms() => None,
+        Type::Numeric => Expr::call(Function::Scale, vec![column.into()]).ok(),
+        ty if ty.is_float() => {
+            Some(only_if(test(Function::Equal, vec![column.into(), Expr::Literal(Value::float(0.0), ty)]), text()?))
+        }
+        _ => text(),
+    }
 }
 
 /// The conditions that are all true exactly where this one is.

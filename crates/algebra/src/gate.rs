@@ -26,7 +26,7 @@ use crate::{Fresh, JoinKind, Plan, prune};
 const GATE_OPERATORS_MAX: usize = 400;
 /// What can fail in a gate or a sieve is gated in its turn by each subquery around it, so their numbers multiply. A subquery
 /// that would grow by more operators than this is left as it is.
-pub(crate) const GROWTH_OPERATORS_MAX: usize = 4_000;
+const GROWTH_OPERATORS_MAX: usize = 4_000;
 
 /// The value of the idle column that marks the place of a fence. No text of a user's has a NUL.
 const FENCE: &str = "\0fence";
@@ -219,6 +219,7 @@ impl Plan {
         let is_gated = match self {
             Plan::Aggregate { keys, .. } if keys.is_empty() => false,
             Plan::Union { .. } | Plan::Join { kind: JoinKind::Full, .. } => !inputs.contains(&false),
+            Plan::Recursion { recursion, .. } if !recursion.needs_a_seed() => false,
             _ => inputs.first() == Some(&true),
         };
         if is_needed && !is_gated {

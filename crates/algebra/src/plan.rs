@@ -97,6 +97,12 @@ impl Window {
         partition.chain(self.order.iter().chain(&self.tie_breakers).copied()).unique_by(|key| key.column).collect()
     }
 
+    /// Whether it only numbers the rows of each partition, in no order.
+    pub fn only_numbers(&self) -> bool {
+        let is_number = |(_, call): &(Column, WindowCall)| call.function == exact::WindowFunction::RowNumber;
+        self.order.is_empty() && self.tie_breakers.is_empty() && self.calls.iter().all(is_number)
+    }
+
     /// Its calls' values for some whole partitions in that order, whose columns `input` gives.
     pub fn evaluate(&self, rows: usize, input: &dyn Fn(Column) -> Vector) -> Result<Vec<Vector>> {
         let partition: Vec<_> = self.partition.iter().map(|key| input(*key)).collect();

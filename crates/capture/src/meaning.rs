@@ -8,8 +8,9 @@
 
 use std::collections::BTreeSet;
 
+use algebra::build::spelling_key;
 use algebra::{Fresh, Plan, Window};
-use exact::{Expr, Result, WindowFunction};
+use exact::{Columns, Expr, Result};
 use language::{Action, CreateCapture, Definition, Field, Parameter, Relations};
 use tables::{Origin, Transaction};
 
@@ -45,12 +46,29 @@ fn drop_idle_sorts(plan: &mut Plan, does_order_show: bool) {
 /// Whether a capture whose query is `bound` so could have kept this plan. It has gates if it failed without.
 pub fn is_kept_form(kept: &Plan, bound: &Plan) -> bool {
     // Where a version puts its gates changes no row.
-    let plain = |plan: Plan| form_of_its_rows(plan.without_side_checks().without_gates());
+    let plain = |plan: Plan| form_of_its_rows(without_spellings(plan.without_side_checks().without_gates()));
     kept == bound || {
         let kept = plain(kept.clone());
         let is_kept = |plan: Plan| are_alike_but_for_further_ties([kept.clone(), plain(plan)]);
         is_kept(bound.clone()) || bound.clone().gated().is_ok_and(is_kept)
     }
+}
+
+/// The plan without the keys that only choose among equal values, such as 3 and 3.00. PostgreSQL may give either.
+fn without_spellings(mut plan: Plan) -> Plan {
+    let mut spellings = Columns::new();
+    plan.walk_mut(&mut |node| match node {
+        Plan::Extend { column, value, .. } => {
+            let read = value.columns().into_iter().filter(|read| read.ty.has_synonyms());
+            let mut keys = read.flat_map(|read| [spelling_key(read), Expr::from(read).spelling().ok()]).flatten();
+            spellings.extend(keys.any(|key| key == *value).then_some(*column));
+        }
+        Plan::Window { window: Window { tie_breakers: keys, .. }, .. } | Plan::Sort { keys, .. } => {
+            while keys.pop_if(|key| spellings.contains(&key.column)).is_some() {}
+        }
+        _ => {}
+    });
+    plan
 }
 
 /// A window's first tie-breakers may be an order that its rows inherit, so they count. One that only breaks further ties has no other order.
@@ -72,13 +90,8 @@ fn are_alike_but_for_further_ties(mut plans: [Plan; 2]) -> bool {
 
 /// Those that only number alike rows are left out, since one plan may have them just for another window's tie-breakers.
 fn each_sorting_window(plan: &mut Plan, mut visit: impl FnMut(&mut Window)) {
-    let only_numbers = |window: &Window| {
-        window.order.is_empty()
-            && window.tie_breakers.is_empty()
-            && window.calls.iter().all(|(_, call)| call.function == WindowFunction::RowNumber)
-    };
     plan.walk_mut(&mut |node| match node {
-        Plan::Window { window, .. } if !only_numbers(window) => visit(window),
+        Plan::Window { window, .. } if !window.only_numbers() => visit(window),
         _ => {}
     });
 }

@@ -127,8 +127,9 @@ fn bind_again(capture: &mut Capture, origin: &Origin) -> Option<&'static str> {
 }
 
 /// Gives a sound capture the plan that its query has today. Where a first try of that computes otherwise than its terms did, only reruns take it, and
-/// the next refresh starts afresh.
+/// the next refresh starts afresh. Terms that lack one of its side checks may give a figure where it fails.
 fn carry_over(capture: &mut Capture, bound: Plan) -> Option<&'static str> {
+    capture.doubts.may_miss_an_error |= capture.plan.side_checks_of_first_try() < bound.side_checks_of_first_try();
     let as_run = |plan: &Plan| plain_form(plan.clone().as_first_tried());
     if matches!(capture.doubts.rerun, Rerun::AsStored) && as_run(&capture.plan) == as_run(&bound) {
         capture.plan = bound;

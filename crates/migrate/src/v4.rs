@@ -14,6 +14,7 @@ type Mark = fn(&Capture, &Origin) -> bool;
 const MARKS: &[(Mark, &str)] = &[
     (reads_a_lakes_structs, "it reads a lake's JSON, in which a widened field kept its old type"),
     (may_lack_a_seal, "one of its columns may have been taken for a row in a view"),
+    (may_have_skipped_a_step, "a recursion's step may not have been run after an empty seed"),
 ];
 
 pub(crate) fn doubt(capture: &Capture, origin: &Origin) -> Option<&'static str> {
@@ -25,6 +26,13 @@ pub(crate) fn doubts_why_not(capture: &Capture, origin: &Origin) -> bool {
     let bound = || binder_of(origin, &capture.declaration.tables).capture(&CreateCapture::parse(&origin.over_tables)?);
     capture.why_not.is_some()
         && bound().is_ok_and(|it| it.why_not.is_some_and(|relaxable| relaxable.source.takes_a_row_after_a_comma()))
+}
+
+/// The rounds of a recursion that no class reaches are in the terms.
+fn may_have_skipped_a_step(capture: &Capture, _: &Origin) -> bool {
+    capture
+        .plan
+        .contains(&|node| matches!(node, algebra::Plan::Recursion { recursion, .. } if !recursion.needs_a_seed()))
 }
 
 /// No record tells which files were written before a field was widened.

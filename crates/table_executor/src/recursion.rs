@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use algebra::{LAST_ROUND, Plan, Recursion, Rounds, Source};
+use algebra::{LAST_ROUND, Plan, Recursion, Rounds, Source, Window};
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_plan::execute_stream;
-use exact::Result;
+use exact::{Column, Result, Type, Vector};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
@@ -58,6 +58,44 @@ impl Quota {
 impl Step for Quota {
     fn start(self: Arc<Self>, mut inputs: Vec<Batches>, _: Arc<TaskContext>) -> Result<Batches> {
         Ok(inputs.remove(0).inspect_ok(move |rows| _ = self.seen.fetch_add(rows.num_rows(), Relaxed)).boxed())
+    }
+}
+
+/// A window that only numbers alike rows, between a recursion and the limit that is to stop it. So it cannot wait for its last row.
+pub(crate) fn numbered_as_they_come(rows: Rows, inputs: Vec<Column>, partition: Vec<Column>, window: &Window) -> Rows {
+    let rows = one_partition(rows.finish(&inputs));
+    let outputs = Vec::from_iter(inputs.iter().copied().chain(window.calls.iter().map(|(column, _)| *column)));
+    let schema = schema(outputs.iter().map(|column| column.ty));
+    let step = NumberingStep { inputs, partition, calls: window.calls.len(), schema: schema.clone() };
+    Rows::new(StepExec::operator(Arc::new(step), vec![rows], schema), outputs)
+}
+
+#[derive(Debug)]
+struct NumberingStep {
+    inputs: Vec<Column>,
+    partition: Vec<Column>,
+    calls: usize,
+    schema: arrow::datatypes::SchemaRef,
+}
+
+impl Step for NumberingStep {
+    fn start(self: Arc<Self>, mut inputs: Vec<Batches>, context: Arc<TaskContext>) -> Result<Batches> {
+        let (mut kinds, mut counts) = (Numbering::new(self.partition.iter().map(|key| key.ty)), Vec::<i64>::new());
+        let memory = MemoryConsumer::new("a recursion").register(context.memory_pool());
+        let numbered = inputs.remove(0).map(move |rows| {
+            let rows = rows?;
+            let frame = Frame::new(&rows, &self.inputs);
+            let own = kinds.number(&Vec::from_iter(self.partition.iter().map(|key| frame.vector(*key))), frame.rows);
+            counts.resize(kinds.len(), 0);
+            memory.try_resize(kinds.size_bytes() + size_of_val(&counts[..])).map_err(ours)?;
+            let numbers = Vec::from_iter(own.into_iter().map(|kind| {
+                counts[kind as usize] += 1;
+                counts[kind as usize]
+            }));
+            let numbers = std::iter::repeat_n(Vector::narrow(numbers.into(), Type::Int8, None).to_arrow(), self.calls);
+            batch(&self.schema, rows.columns().iter().cloned().chain(numbers).collect(), frame.rows)
+        });
+        Ok(numbered.boxed())
     }
 }
 
@@ -107,10 +145,14 @@ impl Step for RecursionStep {
 impl Run {
     /// The next round's rows. There is no batch once it has ended.
     async fn round(&mut self) -> Result<Vec<RecordBatch>> {
-        let Some(last) = self.last.take() else {
+        if self.last.is_none() {
             let seed = self.unread.remove(0);
-            return self.keep(seed, 0).await;
-        };
+            let rows = self.keep(seed, 0).await?;
+            if !rows.is_empty() || self.step.recursion.needs_a_seed() {
+                return Ok(rows);
+            }
+        }
+        let last = self.last.take().expect("a round has been kept");
         if self.step.quota.as_ref().is_some_and(|quota| quota.seen.load(Relaxed) >= quota.wanted) {
             return Ok(vec![]);
         }

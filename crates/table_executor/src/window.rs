@@ -25,7 +25,7 @@ use crate::{BATCH_ROWS, Batches, batch, schema};
 impl Lowering<'_> {
     /// The window over `input`, of whose columns it reads or hands on those that are `wanted`.
     pub(crate) async fn window(&mut self, input: &Plan, window: &Window, wanted: Wanted) -> Result<Rows> {
-        let kept = among(input, &wanted);
+        let (kept, limited_rounds) = (among(input, &wanted), Vec::from_iter(self.quotas.keys().copied()));
         let mut rows = self.lower(input, Demand::of(wanted)).await?;
         let mut sortable = |key: Column| self.computed(&mut rows, canonical(key.into()));
         let partition = Vec::from_iter(window.partition.iter().unique().map(|key| sortable(*key)));
@@ -33,6 +33,9 @@ impl Lowering<'_> {
             Vec::from_iter(window.sort_keys().into_iter().skip(partition.len()).map(|key| (sortable(key.column), key)));
         let inputs = partition.iter().chain(keys.iter().map(|(column, _)| column)).chain(&kept);
         let inputs = Vec::from_iter(inputs.copied().unique());
+        if window.only_numbers() && window.partition.iter().any(|key| limited_rounds.contains(key)) {
+            return Ok(crate::recursion::numbered_as_they_come(rows, inputs, partition, window));
+        }
         let options = |key: &SortKey| SortOptions { descending: key.descending, nulls_first: key.nulls_first };
         let arrangement = Arc::new(Arrangement {
             partition: partition.iter().map(|key| key.ty).collect(),

@@ -13,7 +13,10 @@ impl Run<'_> {
         let mut round = self.batch(&recursion.in_order(&inputs[0], &recursion.rows[0]), &recursion.rows[0])?;
         let step = recursion.in_order(&recursion.step, &recursion.step.columns());
         let (mut read, mut input_rows) = (Inputs::new(), 0);
-        for (number, input) in inputs.iter().enumerate().skip(1).filter(|_| round.rows > 0) {
+        if round.rows == 0 && recursion.needs_a_seed() {
+            return Ok(());
+        }
+        for (number, input) in inputs.iter().enumerate().skip(1) {
             let rows = self.batch(input, &recursion.rows[number])?;
             input_rows += rows.rows;
             read.insert(Source::Round(number as u32), vec![Part::Rows(rows)]);
@@ -30,10 +33,11 @@ impl Run<'_> {
             }
             let last =
                 Batch { rows: table.rows, columns: recursion.stepped().iter().map(|it| table.vector(*it)).collect() };
-            if last.rows == 0 {
+            if last.rows > 0 {
+                self.context.for_segment(|context| sink(table.into(), context))?;
+            } else if rounds.begun() > 0 {
                 return Ok(());
             }
-            self.context.for_segment(|context| sink(table.into(), context))?;
             rounds.begin(last.rows, last.size_bytes())?;
             read.insert(LAST_ROUND, vec![Part::Rows(last)]);
             round = Run::of(&step, &read, self.context.limits_of_a_part()).answer(&step)?.batch;

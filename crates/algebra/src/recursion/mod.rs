@@ -50,6 +50,30 @@ fn reads(plan: &Plan, wanted: &Source) -> bool {
     plan.contains(&|node| matches!(node, Plan::Scan { source, .. } if source == wanted))
 }
 
+/// Whether a part of a step has no row unless the last round has.
+fn needs_last_round(part: &Plan) -> bool {
+    match part {
+        Plan::Scan { source, .. } => *source == LAST_ROUND,
+        Plan::Values { rows, .. } => rows.is_empty(),
+        Plan::Aggregate { input, keys, .. } => !keys.is_empty() && needs_last_round(input),
+        Plan::Filter { input, .. }
+        | Plan::Extend { input, .. }
+        | Plan::Keep { input, .. }
+        | Plan::Window { input, .. }
+        | Plan::Series { input, .. }
+        | Plan::Sort { input, .. }
+        | Plan::Limit { input, .. }
+        | Plan::Vary { input, .. } => needs_last_round(input),
+        Plan::Join { kind, left, right, .. } => match kind {
+            JoinKind::Inner | JoinKind::Semi => needs_last_round(left) || needs_last_round(right),
+            JoinKind::Left | JoinKind::Anti | JoinKind::Mark(_) => needs_last_round(left),
+            JoinKind::Full => needs_last_round(left) && needs_last_round(right),
+        },
+        Plan::Union { inputs, .. } => inputs.iter().all(needs_last_round),
+        Plan::Recursion { inputs, recursion } => recursion.needs_a_seed() && needs_last_round(&inputs[0]),
+    }
+}
+
 impl Plan {
     /// The seed's rows and all that the step makes of them. It finds the last round's as `previous`, and may read any other source, parameter
     /// or outer column.
@@ -176,6 +200,11 @@ impl Recursion {
         let mut name = |part: &Expr| if let Expr::Column(column) = part { Some(names[column].into()) } else { None };
         moved.iter_mut().for_each(|condition| condition.replace(&mut name));
         moved
+    }
+
+    /// Whether the step makes no row of an empty round. Otherwise it runs once even after an empty seed, as in PostgreSQL.
+    pub fn needs_a_seed(&self) -> bool {
+        needs_last_round(&self.step)
     }
 
     /// The values by which rows are the same to `UNION`.

@@ -79,6 +79,9 @@ impl Plan {
             | Plan::Extend { input, .. }
             | Plan::Keep { input, .. }
             | Plan::Series { input, .. } => input.grows_by_rounds(round),
+            Plan::Window { input, window } => {
+                window.only_numbers() && window.partition.contains(&round) && input.grows_by_rounds(round)
+            }
             Plan::Join { kind, left, .. } => *kind != JoinKind::Full && left.grows_by_rounds(round),
             _ => false,
         }

@@ -129,19 +129,21 @@ impl Gatherer<'_> {
         match kind {
             JoinKind::Semi | JoinKind::Anti => false,
             JoinKind::Mark(mark) => !self.read.contains(mark) && !holds_a_whole_part(join, self.whole),
-            _ => {
-                let mut top = &**right;
-                while let Plan::Keep { input, .. }
-                | Plan::Extend { input, .. }
-                | Plan::Filter { input, .. }
-                | Plan::Sort { input, .. }
-                | Plan::Limit { input, .. } = top
-                {
-                    top = input;
-                }
-                matches!(top, Plan::Aggregate { .. } | Plan::Window { .. })
-                    && right.columns().iter().all(|column| !self.read.contains(column))
-            }
+            _ => right.may_be_known_distinct() && right.columns().iter().all(|column| !self.read.contains(column)),
+        }
+    }
+}
+
+impl Plan {
+    /// Whether PostgreSQL may know that a join to these rows repeats no row of its other side.
+    pub fn may_be_known_distinct(&self) -> bool {
+        match self {
+            Plan::Keep { input, .. }
+            | Plan::Extend { input, .. }
+            | Plan::Filter { input, .. }
+            | Plan::Sort { input, .. }
+            | Plan::Limit { input, .. } => input.may_be_known_distinct(),
+            _ => matches!(self, Plan::Aggregate { .. } | Plan::Window { .. }),
         }
     }
 }

@@ -30,14 +30,24 @@ mod tests_and_limits;
 
 use std::collections::BTreeMap;
 
-use exact::{Column, Columns, Expr, Result, Type, Value};
+use exact::{Code, Column, Columns, Error, Expr, Result, Type, Value};
 
 pub use self::per_row::Unnesting;
-use crate::gate::{GROWTH_OPERATORS_MAX, if_empty, operators};
+use crate::gate::{if_empty, operators};
 use crate::{Fresh, JoinKind, Plan, prune};
 
-/// Each is a further join on top of the plan.
-const CHECKS_MAX: usize = 64;
+/// Each is a further join on top of the plan. A statement that passes one of these bounds is refused, and no check is left out.
+const CHECKS_MAX: usize = 1_000;
+/// Of all checks together, with what they need and with their gates.
+const OPERATORS_MAX: usize = 1_000_000;
+
+fn check_size(count: usize, limit: usize, what: &str) -> Result<()> {
+    if count <= limit {
+        return Ok(());
+    }
+    let message = format!("the statement is too complex: raising its errors takes more than {limit} {what}");
+    Err(Error::new(Code::new(b"54001"), message).with_hint("Write NOT MATERIALIZED in some of its WITH queries."))
+}
 
 /// What only the binder knows of the way in which PostgreSQL runs a query.
 #[derive(Clone, Default)]
@@ -46,6 +56,10 @@ pub struct WholeParts {
     pub outputs: BTreeMap<Column, Vec<Column>>,
     /// Those of them that it computes to the end before it takes their first row, as it does a function's rows.
     pub at_once: Columns,
+    /// The same as `outputs` for those that were run anew for each outer row, and are now computed for all at once.
+    pub unnested: BTreeMap<Column, Vec<Column>>,
+    /// For each recursion whose step has whole parts, by its first column: that step over [`crate::LAST_ROUND`], with its marks.
+    pub steps: BTreeMap<Column, Plan>,
     /// The marks of the joins that are only there to hold such a query.
     pub holders: Columns,
     /// The marks of the joins that hold the checks of a correlated subquery. Each has the columns of its answer, if that may go unread.
@@ -106,7 +120,7 @@ pub(crate) struct Checks(Vec<(Tries, Plan)>);
 impl Checks {
     fn add(&mut self, tries: Tries, check: Plan) {
         let check = (tries, check.renumbered(&mut Fresh::default()));
-        if self.0.len() < CHECKS_MAX && !self.0.contains(&check) {
+        if !self.0.contains(&check) {
             self.0.push(check);
         }
     }
@@ -124,22 +138,21 @@ impl Checks {
         checks
     }
 
-    /// Those of a second try. One whose gates would be too large is left out, since without them it could fail wrongly.
+    /// Those of a second try.
     pub(crate) fn gated(self) -> Result<Checks> {
-        let mut gated = Checks::default();
+        let (mut gated, mut size) = (Checks::default(), 0);
         for (tries, check) in self.0 {
             match (tries, check) {
                 (Tries::Both, check) => gated.add(Tries::Both, check.gated()?),
                 (Tries::Second, Plan::Join { left: needed, right: check, .. }) => {
                     let (needed, mut check) = (needed.gated()?, check.gated()?);
-                    let (mut fresh, size) = (Fresh::after([&needed, &check]), operators(&check));
+                    let mut fresh = Fresh::after([&needed, &check]);
                     let if_unasked = if_empty(needed, &mut fresh)?;
-                    if if_unasked.may_be_a_gate() {
-                        check.put_gates(false, &Expr::can_fail, &mut || Ok(if_unasked.renumbered(&mut fresh)))?;
-                        if operators(&check) <= size + GROWTH_OPERATORS_MAX {
-                            gated.add(Tries::Both, check);
-                        }
-                    }
+                    check.put_gates(false, &Expr::can_fail, &mut || {
+                        size += operators(&if_unasked);
+                        check_size(size, OPERATORS_MAX, "operators").map(|()| if_unasked.renumbered(&mut fresh))
+                    })?;
+                    gated.add(Tries::Both, check);
                 }
                 _ => {}
             }
@@ -191,6 +204,7 @@ impl Plan {
     ) -> Result<Plan> {
         let (parts, mut checks) = (search::parts(&self, whole, binder)?, Checks::default());
         self = self.without_checks_for_outer_rows(whole);
+        let mut size = 0;
         let is_computed = |check: &Plan| parts.iter().any(|part| part.is_computed && part.check == *check);
         for search::Part { check, needs, is_a_test, .. } in &parts {
             let asks_at_once = is_captured && *is_a_test && !needs.is_empty();
@@ -205,12 +219,13 @@ impl Plan {
             let mut then =
                 |rows: Plan, next: &Plan| rows.join(JoinKind::Semi, next.renumbered(&mut own).keep(vec![]), vec![]);
             let needed = prune(needs.iter().fold(Plan::unit(), &mut then));
-            if needed.may_be_a_gate() {
-                let later = Checks(vec![(Tries::Second, then(needed, check))]);
-                let own = if asks_at_once { later.gated()? } else { later };
-                own.0.into_iter().for_each(|(tries, check)| checks.add(tries, check));
-            }
+            size += operators(&needed);
+            check_size(size, OPERATORS_MAX, "operators")?;
+            let later = Checks(vec![(Tries::Second, then(needed, check))]);
+            let own = if asks_at_once { later.gated()? } else { later };
+            own.0.into_iter().for_each(|(tries, check)| checks.add(tries, check));
         }
+        check_size(checks.0.len(), CHECKS_MAX, "checks")?;
         checks.put_beside(&mut self, binder.fresh());
         Ok(self)
     }
@@ -224,6 +239,13 @@ impl Plan {
             }
             _ => false,
         }
+    }
+
+    /// How many side checks run when it is first tried.
+    pub fn side_checks_of_first_try(&self) -> usize {
+        let mut count = 0;
+        self.walk(&mut |node| count += usize::from(Tries::of_join(node).is_some_and(|tries| tries != Tries::Second)));
+        count
     }
 
     /// The plan without its side checks, which decide only whether it fails.

@@ -78,6 +78,14 @@ impl Conditions {
         self.others.iter().any(is_on_them) || columns.iter().any(|column| self.fix(*column))
     }
 
+    /// Whether a condition on these columns alone may follow from them, by way of their equalities too.
+    pub fn may_narrow(&self, columns: &[Column]) -> bool {
+        let reads = |value: &Expr, columns: &[Column]| columns.iter().any(|column| value.columns().contains(column));
+        let classes = self.classes.iter().filter(|class| class.iter().any(|value| reads(value, columns)));
+        let tied = Vec::from_iter(classes.flatten().flat_map(Expr::columns).chain(columns.iter().copied()));
+        self.others.iter().any(|condition| reads(condition, &tied)) || columns.iter().any(|column| self.fix(*column))
+    }
+
     /// Those that read no other columns. A key that is NULL finds no partner, so the first of a class is to equal itself too.
     pub fn on(&self, known: &Columns) -> Vec<Expr> {
         let is_known = |it: &&Expr| it.columns().is_subset(known);

@@ -15,7 +15,7 @@ use super::tests_and_limits::{
 };
 use super::{Unnesting, WholeParts, per_row};
 use crate::gate::{is_gate, is_subquery};
-use crate::{JoinKind, Plan, SafeColumns, join_keys};
+use crate::{JoinKind, LAST_ROUND, Plan, Recursion, SafeColumns, join_keys};
 
 pub(super) struct Part {
     pub check: Plan,
@@ -107,7 +107,8 @@ impl<'w> Search<'w> {
     /// Notes a held check, for the rows that are sure to ask for its subquery.
     fn for_each_row(&mut self, holder: &Holder, block: &Block, demand: &Demand) -> Result<()> {
         let Plan::Join { left, right: chain, on: guards, .. } = holder.join else { unreachable!("a holder is a join") };
-        if demand.extent != Extent::All || demand.conditions.iter().any(|condition| condition.literal().is_some()) {
+        let is_ruled_out = demand.conditions.iter().any(|condition| condition.literal().is_some());
+        if is_ruled_out || !demand.takes_all(&left.columns().into_iter().collect()) {
             return Ok(());
         }
         let others = block.inputs.iter().enumerate().filter(|(at, it)| it.is_required && !holder.inputs.contains(at));
@@ -199,7 +200,7 @@ impl<'w> Search<'w> {
                 demand.replace(&shown.map(|(column, it)| (*column, it.argument.clone())).collect());
             }
             Plan::Recursion { inputs, recursion } => {
-                // The step is not sure to run.
+                // The step is searched along with its whole part, where that is read to the end.
                 self.read.extend(&recursion.rows[0]);
                 return self.block(&inputs[0], demand);
             }
@@ -213,9 +214,9 @@ impl<'w> Search<'w> {
                     Plan::Sort { keys, .. } if !self.whole.unasked_sorts.contains(&keys[0].column) => {
                         demand.start_over(Extent::Sorted(keys[0].column.into()))
                     }
-                    Plan::Sort { input, .. } => demand.unless_cut_short.push(if_fewer(input, &reach)?),
+                    Plan::Sort { input, .. } => demand.unless_cut_short.push(if_fewer(input, &reach, self.whole)?),
                     _ => {
-                        demand.unless_cut_short.push(if_fewer(input, &reach)?);
+                        demand.unless_cut_short.push(if_fewer(input, &reach, self.whole)?);
                         demand.rows_max = Some(reach);
                     }
                 }
@@ -229,6 +230,10 @@ impl<'w> Search<'w> {
                     let own = Vec::from_iter(keys.iter().map(|key| key.column).filter(|key| written.contains(key)));
                     self.note(check_of(&sorted, &own)?, &demand, false);
                 }
+            }
+            // It numbers the rows that runs are made from, for which PostgreSQL sorts nothing.
+            Plan::Window { window, .. } if window.only_numbers() && !window.partition.is_empty() => {
+                plan.add_reads(&mut self.read)
             }
             Plan::Window { window, .. } => {
                 let read = window.calls.iter().filter(|(column, _)| self.read.contains(column));
@@ -248,13 +253,26 @@ impl<'w> Search<'w> {
                     demand.start_over(extent);
                 }
             }
-            _ => plan.add_reads(&mut self.read),
+            // These hand each row on as it comes, or are no end of a block.
+            Plan::Scan { .. }
+            | Plan::Values { .. }
+            | Plan::Series { .. }
+            | Plan::Vary { .. }
+            | Plan::Join { .. }
+            | Plan::Filter { .. }
+            | Plan::Extend { .. }
+            | Plan::Keep { .. } => plan.add_reads(&mut self.read),
         }
         plan.each_input().try_for_each(|input| self.block(input, demand.clone()))
     }
 
     fn whole_part(&mut self, plan: &Plan, outputs: &[Column], mut demand: Demand) -> Result<()> {
         let plan = &plan.clone().without_checks_for_outer_rows(self.whole);
+        if let Plan::Extend { input: rounds, .. } = plan
+            && let Plan::Recursion { recursion, .. } = &**rounds
+        {
+            return self.whole_recursion(rounds, recursion, &demand);
+        }
         let columns = Columns::from_iter(plan.columns());
         let outputs = Vec::from_iter(outputs.iter().copied().filter(|column| columns.contains(column)));
         if demand.is_in_a_subquery
@@ -292,6 +310,35 @@ impl<'w> Search<'w> {
         };
         self.note(check_of(plan, &outputs)?, &demand, is_computed);
         Ok(())
+    }
+
+    /// PostgreSQL moves no condition into a recursion, and computes the whole parts of its step in each round.
+    fn whole_recursion(&mut self, rounds: &Plan, recursion: &Recursion, demand: &Demand) -> Result<()> {
+        // One that a limit or a search may stop need have no end, and nor would its check.
+        if !demand.unless_cut_short.is_empty() || !demand.takes_all(&recursion.columns.iter().copied().collect()) {
+            return Ok(());
+        }
+        // The answer computes all of it, but for the partitions that a condition takes from the seed.
+        let keys = Vec::from_iter(recursion.partition.iter().map(|place| recursion.columns[*place]));
+        if Conditions::of(&demand.conditions).may_narrow(&keys) {
+            self.note(check_of(rounds, &[])?, demand, false);
+        }
+        let Some((step, tests)) = self.whole.steps.get(&recursion.columns[0]).zip(demand.needs()) else {
+            return Ok(());
+        };
+        if demand.conditions.iter().any(|condition| condition.literal().is_some()) {
+            return Ok(());
+        }
+        // Each row of the recursion is in one last round, and the step takes no note of which.
+        let mut step = step.clone();
+        step.walk_mut(&mut |node| match node {
+            Plan::Scan { source, columns } if *source == LAST_ROUND => {
+                *node = rounds.in_place_of(columns, self.binder.fresh())
+            }
+            _ => {}
+        });
+        self.read.extend(step.columns());
+        self.block(&step, Demand { tests, ..Demand::default() })
     }
 
     fn note(&mut self, check: Option<Plan>, demand: &Demand, is_computed: bool) {

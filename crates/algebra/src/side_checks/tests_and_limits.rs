@@ -1,9 +1,11 @@
 //! One-time tests, searches for a match and limits, as plans that tell how far PostgreSQL gets.
 
 use exact::{
-    Aggregate, Columns, Expr, FrameBound, FrameUnit, Function, Result, Type, Value, WindowCall, WindowFunction,
+    Aggregate, Column, Columns, Expr, FrameBound, FrameUnit, Function, Result, Type, Value, WindowCall, WindowFunction,
 };
 
+use super::WholeParts;
+use crate::build::{fails, not, unless_failing};
 use crate::gate::{is_gate, is_subquery};
 use crate::one_time::length_of_test;
 use crate::{Fresh, JoinKind, Plan, prune};
@@ -131,25 +133,45 @@ pub(super) fn folds_all_its_peers(call: &WindowCall) -> bool {
     reaches_the_last && matches!(call.function, WindowFunction::Fold(_) | WindowFunction::StringAgg)
 }
 
-/// A plan with a row if a limit of this `count` gets to the end of these rows.
-pub(super) fn if_fewer(rows: &Plan, count: &Expr) -> Result<Plan> {
-    let found = Fresh::after([rows]).column(Type::Int8);
-    let rows = passing_over_failures(prune(rows.clone().keep(vec![])), true);
+/// A plan with a row if a limit of this `count` gets to the end of these rows, or to one that fails in a whole part.
+pub(super) fn if_fewer(rows: &Plan, count: &Expr, whole: &WholeParts) -> Result<Plan> {
+    let (found, mut sound) = (Fresh::after([rows]).column(Type::Int8), rows.clone());
+    sound.walk_mut(&mut |node| {
+        if let Plan::Extend { input, column: mark, .. } = node
+            && let Some(outputs) = whole.outputs.get(mark).or(whole.unnested.get(mark))
+        {
+            drop_failing_rows(input, outputs);
+        }
+    });
+    let rows = passing_over_failures(prune(sound.keep(vec![])), true);
     let reaches_it = Expr::call(Function::GreaterOrEqual, vec![found.into(), count.clone()])?;
     let falls_short = Expr::call(Function::Not, vec![Expr::call(Function::Same, vec![reaches_it, true.into()])?])?;
     Ok(rows.aggregate(vec![], vec![(found, Aggregate::count_rows())]).filter(vec![falls_short]))
 }
 
+/// Leaves out the rows for which one of these columns fails, among those that the plan computes last.
+fn drop_failing_rows(plan: &mut Plan, columns: &[Column]) {
+    match plan {
+        Plan::Keep { input, .. } => drop_failing_rows(input, columns),
+        Plan::Extend { input, column, value } => {
+            drop_failing_rows(input, columns);
+            if columns.contains(column) && value.can_fail() {
+                **input = input.take().filter(vec![not(fails(value.clone()))]);
+            }
+        }
+        _ => {}
+    }
+}
+
 /// A plan with a row if some value of this one fails. Each is tried on the rows that are left once the failures below it are passed over.
 pub(super) fn if_fails(plan: &Plan) -> Plan {
-    let fails = |value: &Expr| Expr::Call { function: Function::Fails, args: vec![value.clone()], ty: Type::Bool };
     let mut passing = plan.clone();
     let (mut inputs, mut fresh) = (vec![], Fresh::default());
     passing.walk_mut(&mut |node| {
         let values = Vec::from_iter(node.exprs().into_iter().cloned());
         let are_conditions = matches!(node, Plan::Filter { .. } | Plan::Join { .. });
         let failing = if are_conditions { vec![Expr::all(values)] } else { values };
-        let failing = Vec::from_iter(failing.iter().filter(|value| value.can_fail()).map(fails));
+        let failing = Vec::from_iter(failing.into_iter().filter(Expr::can_fail).map(fails));
         if !failing.is_empty() && !matches!(node, Plan::Join { .. }) {
             let rows = node.each_input().next().cloned().unwrap_or_else(Plan::unit);
             inputs.push(prune(rows.filter(vec![Expr::any(failing)]).keep(vec![])).renumbered(&mut fresh));
@@ -168,9 +190,7 @@ pub(super) fn if_fails(plan: &Plan) -> Plan {
 
 /// Makes a value NULL where it would fail.
 fn pass_over(value: &mut Expr) {
-    let fails = Expr::Call { function: Function::Fails, args: vec![value.clone()], ty: Type::Bool };
-    let ty = value.ty();
-    *value = Expr::Call { function: Function::Case, args: vec![fails, Expr::null(ty), value.clone()], ty };
+    *value = unless_failing(value.clone());
 }
 
 /// A plan with a row unless some row of this one gets its last values without an error. Absent if those cannot fail.
@@ -181,11 +201,7 @@ pub(super) fn if_every_row_fails(mut plan: &Plan) -> Option<Plan> {
         plan = input;
     }
     let sound = values.iter().rfold(passing_over_failures(plan.clone(), true), |rows, (column, value)| {
-        let fails = Expr::Call { function: Function::Fails, args: vec![(*value).clone()], ty: Type::Bool };
-        let succeeds = Expr::Call { function: Function::Not, args: vec![fails], ty: Type::Bool };
-        let mut passed = (*value).clone();
-        pass_over(&mut passed);
-        rows.filter(vec![succeeds]).extend(*column, passed)
+        rows.filter(vec![not(fails((*value).clone()))]).extend(*column, unless_failing((*value).clone()))
     });
     let can_fail = values.iter().any(|(_, value)| value.can_fail());
     can_fail.then(|| Plan::unit().join(JoinKind::Anti, prune(sound.keep(vec![])), vec![]))

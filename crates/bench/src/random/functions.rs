@@ -27,14 +27,27 @@ pub const FUNCTIONS: &[&str] = &[
     "carried(a integer[]) RETURNS integer[] RETURN (WITH RECURSIVE r (n, depth) AS (SELECT unnest(a), 0 UNION ALL
      SELECT n, depth + (SELECT g FROM generate_series(1, 3) g WHERE g > depth ORDER BY g LIMIT 1) FROM r WHERE depth < 2)
      SELECT array_agg(n) FROM r)",
+    "joined(a integer[]) RETURNS integer[] RETURN (SELECT array_agg(m) FROM (SELECT DISTINCT cardinality(a) AS k) o
+     LEFT JOIN (SELECT cardinality(list) AS k, m FROM (SELECT DISTINCT a AS list) s, unnest(list) m) members USING (k))",
+    "leading_member(a integer[]) RETURNS integer
+     RETURN (SELECT unnest(list) FROM (SELECT DISTINCT a AS list) s ORDER BY cardinality(list) LIMIT 1)",
+    "unseeded(a integer[]) RETURNS bigint RETURN (WITH RECURSIVE r (n) AS (SELECT m FROM unnest(a) m WHERE m > 4
+     UNION (SELECT n - 1 FROM r WHERE n > 0 UNION SELECT 2)) SELECT sum(n) FROM r)",
 ];
 
 pub(super) fn calls_in_order(kind: Kind) -> Option<Templates> {
     Some(match kind {
-        Kind::Array => {
-            &[(3, "rebuilt({a})"), (1, "padded({a})"), (2, "beside({a})"), (1, "branched({a})"), (1, "carried({a})")]
+        Kind::Array => &[
+            (3, "rebuilt({a})"),
+            (1, "padded({a})"),
+            (2, "beside({a})"),
+            (1, "branched({a})"),
+            (1, "carried({a})"),
+            (1, "joined({a})"),
+        ],
+        Kind::Integer => {
+            &[(2, "first_of({a})"), (1, "(rebuilt({a}))[1]"), (1, "leading_member({a})"), (1, "unseeded({a})")]
         }
-        Kind::Integer => &[(2, "first_of({a})"), (1, "(rebuilt({a}))[1]")],
         _ => return None,
     })
 }

@@ -129,14 +129,19 @@ impl<'a> Database<'a> {
         read.find(|found| found.entry.id == id).filter(|_| self.own_table(id).is_none())
     }
 
-    /// The version of such a table that the scenario's subqueries see, by themselves or through another capture.
+    /// The newest version of such a table that the scenario's subqueries see, by themselves or through another capture. Absent unless it may be
+    /// newer than the one that this capture pins.
     async fn seen_by_subqueries(&self, id: Id) -> Result<Option<Found>> {
-        let mut read = self.read_by_subqueries.iter().filter_map(|name| self.scope.stored.get(name));
-        match (self.read_today(id), read.find(|capture| pinned(capture).any(|own| own.id == id))) {
-            (None, Some(capture)) if self.own_table(id).is_none() => {
-                self.call.transaction.pinned_by_id(&capture.entry, id).await
-            }
-            (today, _) => Ok(today.cloned()),
+        if let today @ Some(_) = self.read_today(id) {
+            return Ok(today.cloned());
+        }
+        let mut linked = self.captured.into_iter().flat_map(|(found, _)| &captured_constraints(found).linked);
+        let Some(own) = linked.find(|table| table.id == id) else { return Ok(None) };
+        let read = self.read_by_subqueries.iter().filter_map(|name| self.scope.stored.get(name));
+        let versions = read.filter_map(|capture| Some((pinned(capture).find(|it| it.id == id)?.number, capture)));
+        match versions.filter(|(number, _)| *number > own.number).max_by_key(|(number, _)| *number) {
+            Some((_, capture)) => self.call.transaction.pinned_by_id(&capture.entry, id).await,
+            None => Ok(None),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use algebra::{Plan, Sources, estimate_rows};
 use dataflow::{Batches, Executor, Input, Inputs, Key, statistics};
@@ -50,6 +50,8 @@ pub(super) struct Inquiry<'a> {
     pub terms: u64,
     /// The work of the search so far, in terms read.
     spent: AtomicU64,
+    /// Whether some relaxed query has failed on its data.
+    has_failed: AtomicBool,
 }
 
 /// What an inquiry's plan is over.
@@ -87,6 +89,7 @@ impl<'a> Inquiry<'a> {
                 has_failing_subquery,
                 terms,
                 spent: AtomicU64::new(0),
+                has_failed: AtomicBool::new(false),
             }))
         };
         let Some(why_not) = capture.why_not.as_ref().filter(|_| !capture.doubts.concern_why_not()) else {
@@ -110,7 +113,7 @@ impl<'a> Inquiry<'a> {
         let (relaxations, plan) = Relaxations::new(relaxable, declaration, &statistics(&inputs), Purpose::Baseline);
         let (plan, terms) = (asked.database.edited(plan), inputs.values().map(Input::rows).sum());
         let (relaxations, reads) = (Cow::Owned(relaxations), Reads::Tables(inputs));
-        let has_failing_subquery = asked.capture.query().has_failing_subquery();
+        let has_failing_subquery = asked.capture.query().has_failing_subquery() || plan.has_failing_subquery();
         Ok(Inquiry {
             call,
             relaxations,
@@ -120,7 +123,13 @@ impl<'a> Inquiry<'a> {
             has_failing_subquery,
             terms,
             spent: AtomicU64::new(0),
+            has_failed: AtomicBool::new(false),
         })
+    }
+
+    /// Whether a subquery may have failed on a row that no outer one asks for. Over terms it is spared such rows only if none asks at all.
+    pub fn may_have_failed_needlessly(&self) -> bool {
+        matches!(self.reads, Reads::Terms(..)) && self.has_failing_subquery && self.has_failed.load(Ordering::Relaxed)
     }
 
     pub fn spend(&self, terms: u64) {
@@ -180,10 +189,17 @@ impl<'a> Inquiry<'a> {
             Result::<T>::Ok(seen)
         };
         let attempt = |is_gated| {
-            let plan = if is_gated { provenance::gated(relaxed.clone()) } else { Ok(relaxed.clone()) };
+            let plan = match (is_gated, &self.reads) {
+                (false, _) => Ok(relaxed.clone()),
+                (true, Reads::Terms(..)) => provenance::gated(relaxed.clone()),
+                // As in a rerun, a subquery is also spared the rows that match no outer one.
+                (true, Reads::Tables(_)) => relaxed.clone().gated(),
+            };
             futures::future::ready(plan).and_then(&observing)
         };
-        Fallback::Gates.retry(self.has_failing_subquery, attempt).await
+        let outcome = Fallback::Gates.retry(self.has_failing_subquery, attempt).await;
+        self.has_failed.fetch_or(outcome.as_ref().is_err_and(|error| error.code.is_about_data()), Ordering::Relaxed);
+        outcome
     }
 
     /// What the query with `set` relaxed shows, or its error on any row. It is read whole only if that is in doubt.

@@ -86,12 +86,19 @@ async fn explanations(call: &Call, scope: &Scope, name: &Name, what_if: &WhatIf,
         declaration.parameters[*place].default = value.clone();
     }
     let values: Vec<_> = declaration.parameters.iter().map(|parameter| parameter.default.clone()).collect();
-    let (inquiry, baseline) = match over_terms {
+    let (mut inquiry, baseline) = match over_terms {
         Some(inquiries) => inquiries,
         None => (Inquiry::over_tables(call, &asked, relaxable.clone(), &declaration).await?, None),
     };
     let asking = Asking { call, asked: &asked, question, declaration: &declaration, values: &values };
-    let (mut rows, mut further) = asking.rows(&relaxable, &inquiry, baseline.as_ref()).await?;
+    let mut explained = asking.rows(&relaxable, &inquiry, baseline.as_ref()).await;
+    if inquiry.may_have_failed_needlessly()
+        && let Ok(by_reruns) = Inquiry::over_tables(call, &asked, relaxable.clone(), &declaration).boxed().await
+    {
+        inquiry = by_reruns;
+        explained = asking.rows(&relaxable, &inquiry, None).boxed().await;
+    }
+    let (mut rows, mut further) = explained?;
     if rows.is_empty() {
         rows = asking.with_all_relaxable(&relaxable, &mut further).boxed().await?;
     }

@@ -37,7 +37,7 @@ pub(super) async fn rows(call: &Call, scope: &Scope, name: &Name, what_if: &What
         Result::<Vec<_>>::Ok(rows.into_iter().unique().collect())
     };
     let mut counted = rows(Care::None).await;
-    for care in [Care::SparesValues, Care::KeepsGuards, Care::TestsFallibleLast] {
+    for care in [Care::SparesValues, Care::KeepsGuards, Care::TestsFallibleLast, Care::SparesAll] {
         if counted
             .as_ref()
             .is_err_and(|error| error.code.may_depend_on_rows() && Fallback::PlainerInquiry.follows(error))

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{SortedRows, WindowCall, WindowFunction, pick};
 use crate::scalar::text::MAX_TEXT_BYTES;
-use crate::{Code, Column, Error, Result, Type, Value, Vector};
+use crate::{Code, Column, Error, Function, Result, Type, Value, Vector, scalar};
 
 /// The first argument is the value, by which the rows are sorted unless it is joined as text. NULLs are left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub enum OrderedSet {
     StringAgg {
         distinct: bool,
     },
+    /// `value, times`. Adds floats one by one in their order, each so many times.
+    Sum,
 }
 
 impl OrderedSet {
@@ -30,6 +32,7 @@ impl OrderedSet {
             OrderedSet::Mode => "mode",
             OrderedSet::StringAgg { distinct: false } => "string_agg",
             OrderedSet::StringAgg { distinct: true } => "string_agg_distinct",
+            OrderedSet::Sum => "sum_in_order",
         }
     }
 
@@ -55,7 +58,21 @@ impl OrderedSet {
             OrderedSet::Mode => {
                 // Of the longest runs, the first.
                 let runs = rows.chunk_by(|a, b| are_equal(values, *a, *b));
-                Ok(runs.rev().max_by_key(|run| run.len()).map_or(Value::Null, |run| values.value(run[0] as usize)))
+                Ok(runs.rev().max_by_key(|run| run.len()).map_or(Value::Null, |run| preferred(values, run.iter())))
+            }
+            OrderedSet::Sum => {
+                let mut sum = Value::Null;
+                for row in rows.into_iter().map(|row| row as usize) {
+                    let term = values.value(row);
+                    for _ in 0..arguments[1].value(row).digits().expect("a count is an integer") {
+                        governor::checkpoint();
+                        sum = match sum {
+                            Value::Null => term.clone(),
+                            sum => scalar::apply(&Function::Add, &[sum, term.clone()], &[values.ty; 2], values.ty)?,
+                        };
+                    }
+                }
+                Ok(sum)
             }
             OrderedSet::PercentileDisc | OrderedSet::PercentileCont => {
                 let fraction = fraction(&arguments[1], group.start)?;
@@ -68,26 +85,30 @@ impl OrderedSet {
                 let ends = arguments.get(2).map(|counts| Vec::from_iter(rows.iter().map(|row| end_of(counts, *row))));
                 let count = count.max(rows.len());
                 let nth = |place: usize| ends.as_ref().map_or(place, |ends| ends.partition_point(|end| *end <= place));
-                self.percentile(fraction, count, values, |place| rows[nth(place)])
+                self.percentile(fraction, count, values.ty, |place| {
+                    let (before, from) = rows.split_at(nth(place));
+                    let is_equal = |row: &&u32| are_equal(values, **row, from[0]);
+                    preferred(values, from.iter().take_while(is_equal).chain(before.iter().rev().take_while(is_equal)))
+                })
             }
         }
     }
 
-    /// Of so many values, of which there are some. `nth` gives the row of the one at a place in their order.
-    fn percentile(
-        self,
-        fraction: f64,
-        count: usize,
-        values: &Vector,
-        mut nth: impl FnMut(usize) -> u32,
-    ) -> Result<Value> {
-        let mut at = |place: f64| values.value(nth(place as usize) as usize);
+    /// Of so many values of this type, of which there are some. `nth` gives the one at a place in their order.
+    fn percentile(self, fraction: f64, count: usize, ty: Type, mut nth: impl FnMut(usize) -> Value) -> Result<Value> {
+        let mut at = |place: f64| nth(place as usize);
         if self == OrderedSet::PercentileDisc {
             return Ok(at((fraction * count as f64).ceil().max(1.0) - 1.0));
         }
         let place = fraction * (count - 1) as f64;
-        interpolated([at(place.floor()), at(place.ceil())], place.fract(), values.ty)
+        interpolated([at(place.floor()), at(place.ceil())], place.fract(), ty)
     }
+}
+
+/// Of some rows with equal values, such as 3 and 3.00, the value that `min` would keep. So the order of peers does not show.
+fn preferred<'a>(values: &Vector, rows: impl Iterator<Item = &'a u32>) -> Value {
+    let equal = rows.take(if values.ty.has_synonyms() { usize::MAX } else { 1 }).map(|row| values.value(*row as usize));
+    equal.reduce(|best, next| if next.is_preferred_to(&best) { next } else { best }).expect("there is a row")
 }
 
 /// The rows of some groups, among which percentiles are selected without a sort.
@@ -144,12 +165,12 @@ impl UnsortedGroups<'_> {
             shuffled.extend(rows.iter().map(|row| self.ordinals[*row as usize]));
             let nth = |place: usize| {
                 let ordinal = *shuffled.select_nth_unstable(place).1;
-                *rows.iter().find(|row| self.ordinals[**row as usize] == ordinal).expect("it is one of theirs")
+                preferred(&values, rows.iter().filter(|row| self.ordinals[**row as usize] == ordinal))
             };
             results.push(if rows.is_empty() {
                 Value::Null
             } else {
-                set.percentile(fraction, rows.len(), &values, nth)?
+                set.percentile(fraction, rows.len(), values.ty, nth)?
             });
         }
         Ok(Vector::from_values(&results, call.ty))

@@ -119,7 +119,8 @@ fn check_capturable(query: &Query) -> Result<()> {
             aggregates.iter().any(|(_, fold)| fold.fold == Fold::Sum && fold.ty.is_float())
         }
         Plan::Window { window, .. } => {
-            window.calls.iter().any(|(_, call)| call.function == WindowFunction::Fold(Fold::Sum) && call.ty.is_float())
+            let sums = [WindowFunction::Fold(Fold::Sum), WindowFunction::OrderedSet(exact::OrderedSet::Sum)];
+            window.calls.iter().any(|(_, call)| sums.contains(&call.function) && call.ty.is_float())
         }
         _ => false,
     });

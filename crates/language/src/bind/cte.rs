@@ -102,10 +102,11 @@ impl Binder<'_> {
             self.declarations.set_text_type(*column, self.declarations.text_type(&original.column.into()));
         }
         let mark = self.builder.compute(&mut copy, true.into());
-        self.builder.marks.insert(mark, mark);
+        // A recursion is materialised however often it is used.
         if !cte.reads_itself {
-            self.builder.note_whole(&copy, mark, outputs.clone());
+            self.builder.marks.insert(mark, mark);
         }
+        self.builder.note_whole(&copy, mark, outputs.clone());
         let copy = copy.keep(outputs.clone());
         cte.uses.push(Use { outputs, mark, unsteady });
         let copy = BoundQuery::named(copy, cte.rows.outputs.iter().map(|output| output.name.clone()));

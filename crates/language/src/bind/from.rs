@@ -321,8 +321,18 @@ impl Binder<'_> {
         let (of_left, of_right) = scope.relations.split_at_mut(first_of_right);
         match kept {
             Preserved::Neither | Preserved::Left => right = self.in_its_order(&left, (right, &join.relation), &on),
-            Preserved::Right => _ = pad(of_left, &mut left, &on, &mut self.builder),
-            Preserved::Both => _ = pad(of_left, &mut left, &[], &mut self.builder),
+            Preserved::Right => {
+                if Order::of(&left).has_runs {
+                    left = nested_loop_side(&right, left, &on);
+                }
+                pad(of_left, &mut left, &on, &mut self.builder);
+            }
+            Preserved::Both => {
+                if Order::of(&right).has_runs {
+                    right = self.in_its_order(&left, (right, &join.relation), &on);
+                }
+                pad(of_left, &mut left, &[], &mut self.builder);
+            }
         }
         if matches!(kept, Preserved::Left | Preserved::Both) {
             pad(of_right, &mut right, if kept == Preserved::Left { &on } else { &[] }, &mut self.builder);

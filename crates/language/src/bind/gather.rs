@@ -13,11 +13,13 @@ use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
 use super::Binder;
 use super::aggregate::{is_distinct, no_such_function, only_where};
 use super::call::argument_list;
+use super::naming::query_position;
 use super::nested::{array_of, json_family, text};
 use super::subquery::single_column;
 use crate::build::decorrelate::SubqueryKind;
 use crate::build::expr::is_null;
 use crate::build::grouping::{Aggregates, GroupingSets};
+use crate::build::inherit::Order;
 use crate::build::window::OrderItem;
 
 /// The function that makes the pieces of the aggregate of this name, unless its values are those already.
@@ -126,6 +128,11 @@ impl Binder<'_> {
     pub(super) fn array_of_rows(&mut self, query: &ast::Query) -> Result<Expr> {
         let operators = self.switches.operator_count();
         let rows = self.subquery(query)?;
+        if Order::of(&rows.plan).shows() {
+            self.switches.note_inherited_order();
+        } else if let (Some(notes), Some(at)) = (self.switches.notes(), query_position(query)) {
+            notes.unordered_arrays.push((at, !single_column(&rows)?.column.ty.is_comparable()));
+        }
         let arguments = self.piece(Function::MakeArray, vec![single_column(&rows)?.column.into()])?;
         let (ty, function) = (arguments[0].ty(), WindowFunction::OrderedSet(OrderedSet::StringAgg { distinct: false }));
         let mut aggregates = Aggregates::default();

@@ -1,7 +1,7 @@
 //! `ORDER BY`, `LIMIT` and `OFFSET`.
 
 use algebra::{Plan, SortKey};
-use exact::{Code, Column, Error, Expr, Function, Result, Type, WindowFunction};
+use exact::{Code, Column, Columns, Error, Expr, Function, Result, Type, WindowFunction};
 use itertools::Itertools;
 use sqlparser::ast::{self, LimitClause, OrderByKind};
 
@@ -14,7 +14,9 @@ use super::scope::{Clause, Scope};
 use super::select::Target;
 use crate::OperatorKind;
 use crate::build::expr::{bigint, boolean_call, canonical, is_null};
-use crate::build::inherit::{Order, Origin, Twins, is_listed, is_sorted, limit_branches, order_for_reader};
+use crate::build::inherit::{
+    Order, Origin, Twins, is_listed, is_sorted, limit_branches, limit_runs, open_members, order_for_reader,
+};
 use crate::build::window::{OrderItem, WindowKeys};
 use crate::limits::{MAX_COLUMNS, too_complex};
 
@@ -78,6 +80,11 @@ impl<'q> OrderAndLimit<'q> {
     /// Whether a query further out may take these rows in the order in which they are listed.
     pub fn hands_on_list(&self, rows: &Plan) -> bool {
         self.is_empty() && self.consumer == Consumer::Query && is_listed(rows)
+    }
+
+    /// Whether the way in which its ties are broken can decide which rows a query gives.
+    pub fn shows_ties(&self) -> bool {
+        !self.with_ties && (self.limits() || self.consumer == Consumer::Query)
     }
 
     /// Its items, as an order of the columns at the `places` that they name.
@@ -233,7 +240,8 @@ impl Binder<'_> {
         with_values.into_iter().map(|column| OrderItem::ascending(column.into())).collect()
     }
 
-    /// Sorts by the columns at `places` and then by the others among the first `width`, limits, and keeps only those.
+    /// Sorts by the columns at `places` and then by the others among the first `width`, limits, and keeps only those. The
+    /// [members of runs](unsorted_members) come last, in their own order.
     pub(super) fn finish(
         &mut self,
         mut plan: Plan,
@@ -253,15 +261,29 @@ impl Binder<'_> {
         if is_inherited {
             if tail.consumer == Consumer::Client && tail.count.is_some() && tail.offset.is_none() {
                 limit_branches(&mut plan, &count);
+                limit_runs(&mut plan, &count, &mut self.builder)?;
             }
             let read = columns.iter().copied().collect();
             keys = order_for_reader(&mut plan, read, Twins::Together, &mut self.builder);
         }
         if is_inherited || !order.is_empty() || (tail.limits() && tail.consumer != Consumer::Client) {
-            let others = self.tie_breakers_among(&plan, &columns[..width]);
+            let members = unsorted_members(&plan, columns, width, places);
+            let (later, others): (Vec<_>, Vec<_>) = (self.tie_breakers_among(&plan, &columns[..width]).into_iter())
+                .partition(|item| !item.value.columns().is_disjoint(&members));
             let written = Vec::from_iter(order.iter().map(|item| item.value.clone()));
+            let of_runs = match members.is_empty() {
+                true => vec![],
+                false => {
+                    order_for_reader(&mut plan, columns.iter().copied().collect(), Twins::Together, &mut self.builder)
+                }
+            };
+            let of_runs = of_runs.into_iter().map(|SortKey { column, descending, nulls_first }| OrderItem {
+                value: column.into(),
+                descending,
+                nulls_first,
+            });
             for OrderItem { value, descending, nulls_first } in
-                order.into_iter().chain(others).unique_by(|item| item.value.clone())
+                order.into_iter().chain(others).chain(of_runs).chain(later).unique_by(|item| item.value.clone())
             {
                 let is_written = written.contains(&value);
                 let column = self.builder.materialize(&mut plan, vec![canonical(value)])[0];
@@ -275,7 +297,7 @@ impl Binder<'_> {
             // Ties show where a limit cuts through them, which may be one of a query further out.
             if is_inherited && tail.limits() {
                 self.switches.note_inherited_order();
-            } else if !is_inherited && !tail.with_ties && (tail.limits() || tail.consumer == Consumer::Query) {
+            } else if !is_inherited && tail.shows_ties() {
                 self.switches.note_ties(tail.position, width);
             }
         }
@@ -337,6 +359,14 @@ impl Binder<'_> {
         };
         Err(blame(written)(error))
     }
+}
+
+/// The members of runs that keep their order under an `ORDER BY` of the columns at these places. The first `width` columns are shown.
+pub(super) fn unsorted_members(rows: &Plan, columns: &[Column], width: usize, sorted_by: &[usize]) -> Columns {
+    if sorted_by.is_empty() {
+        return Columns::new();
+    }
+    open_members(rows, &sorted_by.iter().map(|place| columns[*place]).collect(), &columns[..width])
 }
 
 /// Whether a `DISTINCT ON` that is sorted by the targets at these places takes the first of tied rows as they come.

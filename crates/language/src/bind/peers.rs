@@ -14,6 +14,7 @@ use sqlparser::ast::{self, helpers::attached_token::AttachedToken};
 
 use super::items::Items;
 use super::scope::Scope;
+use crate::build::inherit::IdentityKey;
 use crate::relaxable::{Notes, TieBreakers, digest_of};
 use crate::syntax::start;
 use crate::{Name, parse};
@@ -36,14 +37,16 @@ pub(super) struct BoundSelect<'a> {
     pub scope: &'a Scope,
     /// The keys by which windows take rows in the order that those inherit.
     pub inherited: &'a Columns,
-    /// Those that tell apart the rows which runs are made from, each with the column that it is, or is the digest of.
-    pub identities: &'a [(Column, Column)],
+    /// Those that tell apart the rows which runs are made from.
+    pub identities: &'a [IdentityKey],
     /// The output columns of the subqueries that PostgreSQL pulls up.
     pub pullable: &'a Columns,
     /// Whether it has to be sorted in that order: for a `DISTINCT ON`, or since a join may lose it.
     pub picks_inherited: bool,
     /// Whether it has to be if a query further out turns out to inherit an order.
     pub may_pick_inherited: bool,
+    /// If its `ORDER BY` leaves the members of runs in their order: the places of its other columns, which break ties first.
+    pub before_runs: Option<Vec<usize>>,
     /// Whether its select list has one.
     pub has_series: bool,
     /// Its number of columns.
@@ -153,7 +156,7 @@ impl Peers {
             let is_argument =
                 |key: Column| window.calls.iter().any(|(_, call)| call.arguments.contains(&Expr::from(key)));
             let mut keys = Vec::new();
-            let identity_of = |key: &SortKey| identities.iter().find(|(own, _)| *own == key.column);
+            let identity_of = |key: &SortKey| identities.iter().find(|own| own.key == key.column);
             for (place, key) in window.tie_breakers.iter().enumerate() {
                 let spelled = match identity_of(key) {
                     Some(identity) => self.spelled_identity(*identity, scope, &mut items),
@@ -189,6 +192,11 @@ impl Peers {
         }
         notes.tie_breakers.retain(|call| !call.keys.is_empty());
         let at = start(select.select_token.0.span);
+        if let Some(places) = bound.before_runs.clone() {
+            let numbers = if self.is_grouped { vec![] } else { items.number_ordered(true) };
+            relies_on_order = true;
+            notes.sorted_runs.push((at, (places, numbers)));
+        }
         let notes = if bound.may_pick_inherited { spare } else { notes };
         if (bound.picks_inherited || bound.may_pick_inherited)
             && let numbers = items.number_ordered(true)
@@ -213,10 +221,10 @@ impl Peers {
         }
     }
 
-    fn spelled_identity(&self, (key, column): (Column, Column), scope: &Scope, items: &mut Items) -> Option<ast::Expr> {
-        match key == column {
-            true => self.spelled(&column.into(), scope, items),
-            false => Some(identifier(digest_of(&scope.spelled(&column.into(), &mut |_| true)?))),
+    fn spelled_identity(&self, key: IdentityKey, scope: &Scope, items: &mut Items) -> Option<ast::Expr> {
+        match key.is_digest {
+            false => self.spelled(&key.column.into(), scope, items),
+            true => Some(identifier(digest_of(&scope.spelled(&key.column.into(), &mut |_| true)?))),
         }
     }
 
@@ -261,7 +269,7 @@ fn ascending(expr: ast::Expr) -> ast::OrderByExpr {
     ast::OrderByExpr { expr, options: ast::OrderByOptions::default(), with_fill: None }
 }
 
-fn directed(expr: ast::Expr, key: &SortKey) -> ast::OrderByExpr {
+pub(crate) fn directed(expr: ast::Expr, key: &SortKey) -> ast::OrderByExpr {
     let nulls_first = (key.nulls_first != key.descending).then_some(key.nulls_first);
     let options = ast::OrderByOptions { asc: key.descending.then_some(false), nulls_first };
     ast::OrderByExpr { expr, options, with_fill: None }

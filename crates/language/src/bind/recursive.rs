@@ -170,6 +170,9 @@ impl Binder<'_> {
             plan.keep(columns)
         });
         let plan = self.builder.recursion(seed, step, &source, quantifier != SetQuantifier::All)?;
+        if let Some(notes) = self.switches.notes() {
+            notes.recursions.extend(plan.columns().first().map(|first| (start(cte.alias.name.span), *first)));
+        }
         plan.columns().into_iter().zip(&columns).for_each(|(column, (_, _, first))| self.declare_like(column, *first));
         Ok((BoundQuery::named(plan, columns.into_iter().map(|(name, ..)| name)), true))
     }

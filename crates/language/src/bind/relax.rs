@@ -173,10 +173,7 @@ impl Binder<'_> {
         };
         self.subqueries.first_switch = None;
         let Relaxing { pins, found, originals, mut wording, .. } = self.switches.0.take().expect("it was set above");
-        for (key, column) in &self.builder.identities {
-            let copies = std::iter::successors(Some(column), |copy| originals.get(copy));
-            wording.notes.identities.extend(copies.map(|own| (*own, key != column)));
-        }
+        wording.notes.note_orders(&plan, &self.builder.identities, &originals);
         (wording.notes.dates, wording.notes.stored_moments) = (self.typing.dates, self.typing.stored_moments.clone());
 
         let spellings = || found.iter().flat_map(|(_, label)| label.spellings()).collect::<Vec<_>>().join("; ");

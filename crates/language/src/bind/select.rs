@@ -14,7 +14,7 @@ use super::former_names;
 use super::group::{AboveGroups, has_grouping_sets};
 use super::naming::{cast_name, column_name, fallback_column_name, position, star_position, unparenthesized};
 use super::nested::check_comparable;
-use super::order::{Consumer, OrderAndLimit, decides_picks};
+use super::order::{Consumer, OrderAndLimit, decides_picks, unsorted_members};
 use super::peers::BoundSelect;
 use super::query::{BoundQuery, Output};
 use super::scope::{Clause, QueryLevel};
@@ -170,7 +170,8 @@ impl Binder<'_> {
         let picks_inherited = has_to_be_named
             && match &select.distinct {
                 Some(Distinct::On(_)) => {
-                    places.iter().all(|place| distinct_on.contains(place)) && decides_picks(&plan, &places)
+                    (places.iter().all(|place| distinct_on.contains(place)) && decides_picks(&plan, &places))
+                        || !unsorted_members(&plan, &columns, columns.len(), &places).is_empty()
                 }
                 Some(Distinct::Distinct) => false,
                 _ => tail.hands_on_order(&plan) && may_lose_order,
@@ -179,6 +180,12 @@ impl Binder<'_> {
             && !matches!(select.distinct, Some(Distinct::On(_) | Distinct::Distinct))
             && tail.hands_on_list(&plan)
             && may_lose_order;
+        let is_distinct = matches!(select.distinct, Some(Distinct::On(_) | Distinct::Distinct));
+        let members = (self.switches.is_relaxing() && !is_distinct && tail.shows_ties())
+            .then(|| unsorted_members(&plan, &columns, width, &places))
+            .filter(|members| !members.is_empty());
+        let before_runs =
+            members.map(|members| (0..width).filter(|place| !members.contains(&columns[*place])).collect());
         if let Some(notes) = self.switches.notes() {
             notes
                 .literals
@@ -220,6 +227,7 @@ impl Binder<'_> {
             pullable: &self.builder.pullable,
             picks_inherited,
             may_pick_inherited,
+            before_runs,
             has_series,
             width,
         });

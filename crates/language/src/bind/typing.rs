@@ -70,8 +70,8 @@ pub(super) struct Typing<'a> {
     pub dates: Dates,
     /// If that is wanted: each quoted literal as it has been read, by its position.
     pub quoted: Option<std::collections::BTreeMap<u32, Expr>>,
-    /// The stored literals that have been read as dates or timestamps: each position, with a text that every session reads so.
-    pub stored_moments: Vec<(u32, String)>,
+    /// The stored literals that have been read as dates or timestamps: each position and text, with a text that every session reads so.
+    pub stored_moments: Vec<(u32, [String; 2])>,
 }
 
 impl<'a> Typing<'a> {
@@ -313,7 +313,8 @@ impl<'a> Typing<'a> {
             quoted.insert(position, value.clone());
         }
         if dates.is_some() && ty.innermost().is_moment() {
-            self.stored_moments.extend(value.literal().and_then(|it| it.to_text(ty)).map(|text| (position, text)));
+            self.stored_moments
+                .extend(value.literal().and_then(|it| it.to_text(ty)).map(|read| (position, [text, read])));
         }
         Ok(value)
     }

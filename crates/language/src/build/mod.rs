@@ -70,8 +70,8 @@ pub struct PlanBuilder {
     pub tie_breakers: Columns,
     /// The keys by which windows take their rows in the order that those inherit.
     pub inherited_keys: Columns,
-    /// The keys that tell apart the rows which runs are made from, in their order. Each is the column beside it, or that column's digest.
-    pub identities: Vec<(Column, Column)>,
+    /// The keys that tell apart the rows which runs are made from, in their order.
+    pub identities: Vec<inherit::IdentityKey>,
     /// The columns that a relation shows and has no values for, each with that relation and its place there. They break no ties.
     pub lacking: BTreeMap<Column, (String, usize)>,
     /// The sources whose rows come sorted.
@@ -173,9 +173,14 @@ impl PlanBuilder {
             if let Some(&first) = self.marks.get(&original) {
                 self.marks.insert(copied, first);
             }
-            if let Some(outputs) = self.whole.outputs.get(&original) {
-                let outputs = outputs.iter().filter_map(|output| renamed.get(output).copied()).collect();
-                self.whole.outputs.insert(copied, outputs);
+            for parts in [&mut self.whole.outputs, &mut self.whole.unnested] {
+                if let Some(outputs) = parts.get(&original) {
+                    let outputs = outputs.iter().filter_map(|output| renamed.get(output).copied()).collect();
+                    parts.insert(copied, outputs);
+                }
+            }
+            if let Some(step) = self.whole.steps.get(&original) {
+                self.whole.steps.insert(copied, step.clone());
             }
             if let Some(answer) = self.whole.per_row.get(&original) {
                 let answer = answer.iter().map(|column| *renamed.get(column).unwrap_or(column)).collect();
@@ -230,6 +235,7 @@ impl PlanBuilder {
         self.drop_unread_witnesses(&mut plan);
         let plan = plan.rewrite(&mut simplify_operator)?;
         pull_up::estimate_constants(&plan, &self.pullable)?;
+        let plan = self.past_numbers_of_runs(plan);
         let mut plan = pull_up::behind_guards(plan, &self.pullable)?;
         // A capture folds no terms through a fence, so its copies get one only if `MATERIALIZED` is written, or it has failed without.
         let copies = self.marks.iter().filter_map(|(copy, first)| Some((*copy, *self.fences.get(first)?)));
@@ -249,7 +255,8 @@ impl PlanBuilder {
 
     /// Notes that PostgreSQL computes these outputs of the rows whole, if they can fail.
     pub fn note_whole(&mut self, rows: &Plan, mark: Column, outputs: Vec<Column>) {
-        if rows.can_fail() || rows.can_overflow() {
+        let has_parts_in_its_step = || outputs.first().is_some_and(|first| self.whole.steps.contains_key(first));
+        if rows.can_fail() || rows.can_overflow() || has_parts_in_its_step() {
             self.whole.outputs.insert(mark, outputs);
         }
     }
@@ -258,6 +265,7 @@ impl PlanBuilder {
     pub fn with_side_checks(&mut self, plan: Plan, is_captured: bool) -> Result<Plan> {
         let mut whole = self.whole.clone();
         whole.outputs.retain(|mark, _| self.is_materialised(*mark));
+        whole.unnested.retain(|mark, _| self.is_materialised(*mark));
         whole.idle_sorts.retain(|_, _| is_captured);
         plan.with_side_checks(&whole, self, is_captured)
     }

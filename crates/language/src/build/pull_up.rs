@@ -10,11 +10,12 @@
 //! We do the same, but only where it can be told: for a value that can fail, read in a place that is not always
 //! reached. The column is still defined where it was, and is pruned if that was its last use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use algebra::{JoinKind, Plan};
 use exact::{Column, Columns, Expr, Function, Result};
 
+use super::PlanBuilder;
 use super::expr::{is_null_when_padded, size, substitute};
 
 /// The most nodes that are written out for one use of a column.
@@ -30,13 +31,43 @@ pub(super) fn behind_guards(plan: Plan, pullable: &Columns) -> Result<Plan> {
         }
         let (columns, mut values) = (node.columns(), BTreeMap::new());
         for column in guarded.intersection(pullable) {
-            let mut puller = Puller { pullable, nodes_left: MAX_PULLED_NODES };
-            let value = node.inputs_mut().into_iter().find_map(|input| puller.value(input, *column));
+            let value = node.inputs_mut().into_iter().find_map(|input| written_out(input, *column, pullable));
             values.extend(value.map(|value| (*column, value)));
         }
         node.exprs_mut().into_iter().for_each(|expr| substitute(expr, &values));
         Ok(node.keep(columns))
     })
+}
+
+/// A column of such a subquery as an expression over the plan's rows, if it can fail. The plan then hands on all that the expression reads.
+pub(super) fn written_out(plan: &mut Plan, column: Column, pullable: &Columns) -> Option<Expr> {
+    pullable.contains(&column).then(|| Puller { pullable, nodes_left: MAX_PULLED_NODES }.value(plan, column))?
+}
+
+impl PlanBuilder {
+    /// Computes such columns after each window that numbers the rows which runs are made from. PostgreSQL has no such window, which would
+    /// compute them for all its rows, whatever guard or join comes later.
+    pub(super) fn past_numbers_of_runs(&mut self, mut plan: Plan) -> Plan {
+        plan.walk_mut(&mut |node| {
+            let Plan::Window { input, window } = node else { return };
+            if !window.only_numbers() || !self.tie_breakers.contains(&window.calls[0].0) {
+                return;
+            }
+            let columns = [input.columns(), vec![window.calls[0].0]].concat();
+            let unread = columns.iter().filter(|column| !window.partition.contains(column));
+            let later = Vec::from_iter(unread.filter_map(|it| Some((*it, written_out(input, *it, &self.pullable)?))));
+            let earlier = HashMap::from_iter(later.iter().map(|(column, _)| (*column, self.column(column.ty))));
+            self.pullable.extend(earlier.values());
+            input.rename(&earlier);
+            let earlier = earlier.into_iter().map(|(column, own)| (column, own.into())).collect();
+            let extended = later.into_iter().fold(node.take(), |rows, (column, mut value)| {
+                substitute(&mut value, &earlier);
+                rows.extend(column, value)
+            });
+            *node = extended.keep(columns);
+        });
+        plan
+    }
 }
 
 /// Fails where a condition reads a stable constant of such a subquery, and [its estimate](Expr::simplify_estimated) fails.

@@ -53,7 +53,7 @@ pub fn over_folds(name: &str, [y, x]: [Expr; 2], folder: Folder) -> Result<Expr>
 }
 
 /// As a numeric. A float is the shortest decimal that stands for it, of which a cast would keep only 15 digits.
-pub(super) fn exactly(value: Expr) -> Result<Expr> {
+fn exactly(value: Expr) -> Result<Expr> {
     match value.ty() {
         ty if ty.is_float() => value.cast(Type::Float8)?.cast(Type::Text)?.cast(Type::Numeric),
         ty => value.cast(ty.as_numeric()),

@@ -1,11 +1,11 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`. The last two count how often each row is on either side.
 
 use algebra::{Plan, Source};
-use exact::{Aggregate, Expr, Fold, Function, Result, Series, Type};
+use exact::{Aggregate, Column, Columns, Expr, Fold, Function, Result, Series, Type};
 
-use super::PlanBuilder;
 use super::expr::{any_value, bigint, boolean_call, canonical, not};
 use super::pull_up::behind_guards;
+use super::{PlanBuilder, defined_in};
 
 /// Which rows of two sides make the result.
 #[derive(Clone, Copy, PartialEq)]
@@ -90,8 +90,24 @@ impl PlanBuilder {
 
     /// See [`Plan::recursion`]. The step is finished here, since no later pass looks into it.
     pub fn recursion(&mut self, seed: Plan, step: Plan, previous: &Source, is_distinct: bool) -> Result<Plan> {
-        let step = behind_guards(step.without_checks_for_outer_rows(&self.whole), &self.pullable)?;
-        Plan::recursion(seed, step, previous, is_distinct, &mut self.fresh)
+        let bare = step.clone().without_checks_for_outer_rows(&self.whole);
+        let rounds =
+            Plan::recursion(seed, behind_guards(bare, &self.pullable)?, previous, is_distinct, &mut self.fresh)?;
+        let is_mark =
+            |column: &Column| self.whole.outputs.contains_key(column) || self.whole.per_row.contains_key(column);
+        if let Plan::Recursion { recursion, .. } = &rounds
+            && step.contains(&|node| node.defines().iter().any(is_mark))
+            && can_take_all_rounds_at_once(&step, previous)
+        {
+            let mut step = behind_guards(step, &self.pullable)?;
+            self.drop_unused_orders(&mut step, false);
+            step.walk_mut(&mut |node| match node {
+                Plan::Scan { source, .. } if source == previous => *source = algebra::LAST_ROUND,
+                _ => {}
+            });
+            self.whole.steps.insert(recursion.columns[0], step);
+        }
+        Ok(rounds)
     }
 
     fn distinct(&mut self, plan: Plan) -> Plan {
@@ -99,4 +115,18 @@ impl PlanBuilder {
         let (groups, columns) = self.group_by_value(plan, &columns, Vec::new());
         groups.keep(columns)
     }
+}
+
+/// Whether a step, by itself, computes for the rows of all rounds together just what it computes for each round.
+fn can_take_all_rounds_at_once(step: &Plan, previous: &Source) -> bool {
+    let own = Columns::from_iter(defined_in(step));
+    !step.contains(&|node| {
+        let is_bound_to_its_round = match node {
+            Plan::Limit { .. } | Plan::Window { .. } | Plan::Recursion { .. } => node.sources().contains(previous),
+            Plan::Aggregate { aggregates, .. } => !aggregates.is_empty() && node.sources().contains(previous),
+            Plan::Scan { source: source @ Source::Round(_), .. } => source != previous,
+            _ => false,
+        };
+        is_bound_to_its_round || node.exprs().into_iter().any(|expr| !expr.columns().is_subset(&own))
+    })
 }

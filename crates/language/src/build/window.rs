@@ -6,7 +6,7 @@
 //! SQL leaves open which of two peers `row_number()` counts first. We do not, since a capture is evaluated many times
 //! and in many ways, and has to agree with itself. Peers are put in the order of the columns which the query
 //! goes on to read, and then as its other windows have taken them, so rows that are still tied cannot be told apart. In a
-//! window without `ORDER BY`, the order that the rows inherit comes before those.
+//! window without `ORDER BY`, the order that the rows inherit comes before those. So it does if no key reads the members of its runs.
 
 use std::collections::HashMap;
 
@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use super::PlanBuilder;
 use super::expr::{canonical, fails_on_rows, is_null, not, substitute};
-use super::inherit::{Order, Twins, order_for_reader};
+use super::inherit::{Order, Twins, open_members, order_for_reader};
 use super::synonyms::{chooses, has_an_order};
 
 /// An item of an `ORDER BY`.
@@ -151,9 +151,15 @@ impl PlanBuilder {
         mut windows: Windows,
         read_later: &[Column],
     ) -> Result<Plan> {
-        let read = windows.exprs_mut().flat_map(|expr| expr.columns()).chain(read_later.iter().copied()).collect();
-        let Windows(windows) = windows;
-        let keeps_order = |window: &PendingWindow| window.keys.order.is_empty() && window.depends_on_order_of_peers();
+        let shown = Vec::from_iter(read_later.iter().copied().chain(windows.exprs_mut().flat_map(|it| it.columns())));
+        let (Windows(windows), read) = (windows, shown.iter().copied().collect());
+        let leaves_members_open = |WindowKeys { partition, order }: &WindowKeys| {
+            let keys = partition.iter().chain(order.iter().map(|item| &item.value)).flat_map(Expr::columns);
+            !open_members(&plan, &keys.collect(), &shown).is_empty()
+        };
+        let keeps_order = |window: &PendingWindow| {
+            window.depends_on_order_of_peers() && (window.keys.order.is_empty() || leaves_members_open(&window.keys))
+        };
         let inherits = windows.iter().any(keeps_order) && Order::of(&plan).shows();
         let chooses_in_order = windows.iter().any(PendingWindow::takes_the_last) && has_an_order(&plan);
         let order =

@@ -76,6 +76,14 @@ impl VisitorMut for Editor<'_> {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.leave_call(expr);
+        if let Expr::Function(call) = expr {
+            self.order_array(call);
+        } else if let Expr::CompoundFieldAccess { root, .. } = expr
+            && let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(sql), .. }) = &mut **root
+        {
+            // A parameter may have a subscript, but the cast that it has become may not.
+            *sql = format!("({sql})");
+        }
         // Two signs would be printed as the start of a comment.
         if let Expr::UnaryOp { expr: operand, .. } = expr
             && matches!(**operand, Expr::UnaryOp { .. })
@@ -115,12 +123,10 @@ impl VisitorMut for Editor<'_> {
         literal.value = ast::Value::Placeholder(match &literal.value {
             ast::Value::SingleQuotedString(text) => string_literal(text),
             ast::Value::NationalStringLiteral(text) => format!("N{}", string_literal(text)),
-            // The members of an array share one position, and keep its tag.
             stored @ ast::Value::DollarQuotedString(ast::DollarQuotedString { value, .. })
-                if crate::stored_literal::dates_of(stored).is_some() && !value.contains('{') =>
+                if crate::stored_literal::dates_of(stored).is_some() =>
             {
-                let moment = self.wording.notes.stored_moments.iter().find(|(at, _)| *at == start(literal.span));
-                string_literal(moment.map_or(value, |(_, text)| text))
+                string_literal(&self.for_every_session(value, start(literal.span)))
             }
             ast::Value::Placeholder(name) => self.filled(&name[1..]),
             _ => return ControlFlow::Continue(()),
@@ -144,6 +150,21 @@ impl<'a> Editor<'a> {
                 .ok()?
                 .to_sql(ty),
         )
+    }
+
+    /// The text of the stored literal at this position, with the offsets of its instants. After `ANY`, an array was read member by member.
+    fn for_every_session(&self, text: &str, at: u32) -> String {
+        let noted = Vec::from_iter(self.wording.notes.stored_moments.iter().filter(|(own, _)| *own == at));
+        let as_read = |text: &str| noted.iter().find(|(_, [own, _])| own == text).map(|(_, [_, read])| read.clone());
+        let member = |member: Option<String>| {
+            let Some(member) = member else { return "NULL".to_owned() };
+            format!("\"{}\"", as_read(&member).unwrap_or(member).replace('\\', "\\\\").replace('"', "\\\""))
+        };
+        let of_members = || {
+            let members = exact::array_members(text).ok().filter(|_| !noted.is_empty())?;
+            Some(format!("{{{}}}", Vec::from_iter(members.into_iter().map(member)).join(",")))
+        };
+        as_read(text).or_else(of_members).unwrap_or_else(|| text.to_owned())
     }
 
     fn filled(&self, name: &str) -> String {

@@ -2,11 +2,13 @@
 
 mod editor;
 mod numbering;
+mod rounds;
 mod ties;
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use algebra::Plan;
+use algebra::{Plan, SortKey};
 use exact::{Column, Result, Value};
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{self, VisitMut};
@@ -15,6 +17,7 @@ use self::editor::Editor;
 use self::numbering::Numbering;
 pub(crate) use self::numbering::{NewNames, digest_of};
 use crate::bind::naming::{limit_position, query_position};
+use crate::build::inherit::IdentityKey;
 use crate::{Name, Parameter, parse};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,6 +91,17 @@ pub(crate) struct Notes {
     /// Each `SELECT` that picks rows by an order which its `ORDER BY` lacks, with its number of columns.
     pub unordered_picks: Vec<(u32, usize)>,
     pub tie_breakers: Vec<TieBreakers>,
+    /// Each `SELECT` whose `ORDER BY` leaves the members of runs in their order. Its ties go by the output columns at these places, and then
+    /// by the columns that number its items' rows.
+    pub sorted_runs: Vec<(u32, (Vec<usize>, Vec<String>))>,
+    /// Whether some of the `sorted_rounds` may differ from our order.
+    pub has_other_rounds: bool,
+    /// Each query of an `ARRAY(…)` that has no order, with whether its members are sorted by their texts.
+    pub unordered_arrays: Vec<(u32, bool)>,
+    /// Each `WITH` query that reads itself, by its name, with its first column.
+    pub recursions: Vec<(u32, Column)>,
+    /// Those of them whose order shows, each with the columns by which we take the rows of one round, numbered from 0.
+    pub sorted_rounds: Vec<(u32, Vec<SortKey>)>,
     /// Those of them that inherit this order, each with the columns that number its items' rows.
     pub numbered_picks: Vec<(u32, Vec<String>)>,
     /// The numbered items whose rows have no order, each with the SQL for its columns.
@@ -125,8 +139,9 @@ pub(crate) struct Notes {
     pub new_names: NewNames,
     /// The settings that it was bound under.
     pub dates: exact::Dates,
-    /// For each [stored literal](crate::stored_literal) that is a date or a timestamp, a text that means it to every session.
-    pub stored_moments: Vec<(u32, String)>,
+    /// For each [stored literal](crate::stored_literal) that has dates or timestamps, or for each of its members: its text, and one that
+    /// means the same to every session.
+    pub stored_moments: Vec<(u32, [String; 2])>,
 }
 
 /// The order in which a call takes the rows that its own `ORDER BY` leaves tied.
@@ -142,6 +157,19 @@ pub(crate) struct TieBreakers {
 }
 
 impl Notes {
+    /// Notes the orders that are known only once the whole query is bound. `originals` has the column that each of a `WITH` query's copies is of.
+    pub fn note_orders(&mut self, plan: &Plan, identities: &[IdentityKey], originals: &BTreeMap<Column, Column>) {
+        let with_originals = |column: Column| std::iter::successors(Some(column), |copy| originals.get(copy).copied());
+        for IdentityKey { column, is_digest, .. } in identities {
+            self.identities.extend(with_originals(*column).map(|own| (own, *is_digest)));
+        }
+        for rounds::SortedRounds { first, keys, is_our_order } in rounds::orders_within_rounds(plan) {
+            self.has_other_rounds |= !is_our_order;
+            let written = self.recursions.iter().find(|(_, own)| with_originals(first).any(|it| it == *own));
+            self.sorted_rounds.extend(written.map(|(at, _)| (*at, keys)));
+        }
+    }
+
     /// Takes over what has been noted of the `SELECT`s that are sorted by the numbers of their rows.
     pub fn append_picks(&mut self, other: Notes) {
         self.unordered_picks.extend(other.unordered_picks);
@@ -175,9 +203,9 @@ impl Wording {
         crate::identifiers(&self.text).iter().any(|word| ["rollup", "cube", "sets"].contains(&word.as_str()))
     }
 
-    /// Whether relaxed SQL may order the rows of a join otherwise than the plan does, so that only running it tells its rows.
+    /// Whether relaxed SQL may order the rows of a join or of a recursion otherwise than the plan does, so that only running it tells its rows.
     pub fn may_order_otherwise(&self) -> bool {
-        self.notes.joins_numbered_rows
+        self.notes.joins_numbered_rows || self.notes.has_other_rounds
     }
 
     /// Whether it takes the whole row of a relation that a relaxed comma may pad.

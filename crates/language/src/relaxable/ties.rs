@@ -4,8 +4,8 @@ use sqlparser::ast::{self, Expr, SetExpr};
 
 use super::TieBreakers;
 use super::editor::{Editor, noted};
-use crate::bind::naming::tail_position;
-use crate::bind::peers::case_when;
+use crate::bind::naming::{query_position, tail_position};
+use crate::bind::peers::{case_when, directed};
 use crate::syntax::start;
 use crate::{Name, parse};
 
@@ -13,6 +13,11 @@ impl<'a> Editor<'a> {
     /// Completes the `ORDER BY` of a query and of its branches, where ties can show. Its limit may be `dropped`.
     pub(super) fn order_query(&self, query: &mut ast::Query, is_dropped: bool) {
         self.order_branches(&mut query.body);
+        for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            if let Some(keys) = noted(&self.wording.notes.sorted_rounds, Some(start(cte.alias.name.span))) {
+                self.order_rounds(&mut cte.query.body, keys);
+            }
+        }
         // Without its limit, the order matters only to `DISTINCT ON` and to a query further out.
         let picks_rows =
             query.body.as_select().is_some_and(|select| matches!(select.distinct, Some(ast::Distinct::On(_))));
@@ -38,6 +43,52 @@ impl<'a> Editor<'a> {
         }
     }
 
+    /// Sorts the seed and the step of a recursion by these of their columns.
+    fn order_rounds(&self, body: &mut SetExpr, keys: &[algebra::SortKey]) {
+        let (left, right) = match body {
+            SetExpr::Query(inner) => return self.order_rounds(&mut inner.body, keys),
+            SetExpr::SetOperation { left, right, .. } => (left, right),
+            _ => return,
+        };
+        for branch in [&mut **left, &mut **right] {
+            let mut own = &mut *branch;
+            while matches!(own, SetExpr::Query(inner) if inner.with.is_none() && tail_position(inner).is_none()) {
+                let SetExpr::Query(inner) = own else { unreachable!("it has been matched") };
+                own = &mut inner.body;
+            }
+            let at = select_position(own);
+            let is_literal =
+                |place: u32| at.is_some_and(|at| self.wording.notes.literals.contains(&(at, place as usize)));
+            let items = keys.iter().filter(|key| !is_literal(key.column.id));
+            let items = Vec::from_iter(items.map(|key| directed(number(key.column.id as usize), key)));
+            if !items.is_empty() && !matches!(own, SetExpr::Query(inner) if inner.order_by.is_some()) {
+                let mut sorted = parse::query("SELECT *").expect("it is a query");
+                std::mem::swap(&mut *sorted.body, own);
+                sorted.order_by = Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(items), interpolate: None });
+                *own = SetExpr::Query(sorted.into());
+            }
+        }
+    }
+
+    /// Sorts the members of an `ARRAY(SELECT …)` whose query has no order.
+    pub(super) fn order_array(&self, call: &mut ast::Function) {
+        let ast::FunctionArguments::Subquery(query) = &mut call.args else { return };
+        match noted(&self.wording.notes.unordered_arrays, query_position(query)) {
+            Some(true) => {
+                let text = "SELECT member FROM (SELECT) AS members (member) ORDER BY CAST(member AS text)";
+                let mut sorted = parse::query(text).expect("it is a query");
+                let SetExpr::Select(select) = &mut *sorted.body else { unreachable!("it is a SELECT") };
+                let ast::TableFactor::Derived { subquery, .. } = &mut select.from[0].relation else {
+                    unreachable!("it is a subquery")
+                };
+                std::mem::swap(subquery, query);
+                **query = sorted.into();
+            }
+            Some(false) => self.break_ties(query, 1),
+            None => {}
+        }
+    }
+
     /// Has a query sorted by its first `width` columns, after its own keys.
     fn break_ties(&self, query: &mut ast::Query, width: usize) {
         let mut keys = match query.order_by.take() {
@@ -49,11 +100,17 @@ impl<'a> Editor<'a> {
             Some(ast::Distinct::On(on)) if noted(&notes.unordered_picks, at).is_some() => on.clone(),
             _ => Vec::new(),
         };
-        let places = (0..width).filter(|place| at.is_none_or(|at| !notes.literals.contains(&(at, *place))));
-        let numbers = places.map(|place| Expr::value(ast::Value::Number((place + 1).to_string(), false)));
-        let inherited = noted(&notes.numbered_picks, at).into_iter().flatten();
-        let inherited = inherited.map(|number| Expr::Identifier(ast::Ident::new(number)));
-        for expr in picked_by.into_iter().chain(inherited).chain(numbers) {
+        let is_typed = |place: &usize| at.is_none_or(|at| !notes.literals.contains(&(at, *place)));
+        let outputs = |places: Vec<usize>| places.into_iter().filter(is_typed).map(number);
+        let named = |number: &String| Expr::Identifier(ast::Ident::new(number));
+        let ties: Vec<_> = match noted(&notes.sorted_runs, at) {
+            Some((places, numbers)) => outputs(places.clone()).chain(numbers.iter().map(named)).collect(),
+            None => {
+                let inherited = noted(&notes.numbered_picks, at).into_iter().flatten().map(named);
+                picked_by.into_iter().chain(inherited).chain(outputs((0..width).collect())).collect()
+            }
+        };
+        for expr in ties {
             if !keys.iter().any(|key| key.expr == expr) {
                 keys.push(ast::OrderByExpr { expr, options: ast::OrderByOptions::default(), with_fill: None });
             }
@@ -103,6 +160,11 @@ impl<'a> Editor<'a> {
             self.ordered.retain(|position| *position != Name::of_relation(&call.name).position);
         }
     }
+}
+
+/// The sort key that names the output column at this place.
+fn number(place: usize) -> Expr {
+    Expr::value(ast::Value::Number((place + 1).to_string(), false))
 }
 
 fn select_position(body: &SetExpr) -> Option<u32> {

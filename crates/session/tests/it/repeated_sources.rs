@@ -65,6 +65,8 @@ async fn a_repeated_sum_is_postgresqls_wherever_that_has_only_one() {
         "'Infinity', 1, 2",
         "'Infinity', '-Infinity', 2",
         "1e30, 0, 0",
+        "0.1, 0.1, 0.1",
+        "0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1, 0.1",
     ];
     let rows =
         groups.iter().zip(0..).flat_map(|(terms, id)| terms.split(", ").map(move |term| format!("({id}, {term})")));
@@ -77,5 +79,16 @@ async fn a_repeated_sum_is_postgresqls_wherever_that_has_only_one() {
         SELECT * FROM sums ORDER BY id",
         Vec::from_iter(rows).join(", ")
     ))
+    .await;
+}
+
+#[tokio::test]
+async fn a_repeated_sum_takes_every_term_of_small_and_large_lots() {
+    agrees_with_postgresql(
+        "CREATE TABLE terms AS SELECT 1 AS id, g::float8 AS x FROM generate_series(1, 265000) g UNION ALL SELECT 2, 0.1 FROM generate_series(1, 5000)
+        CREATE TABLE sums (id int, total float8)
+        MERGE INTO sums USING (SELECT id, sum(x) FROM terms GROUP BY id) s ON sums.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (id, sum)
+        SELECT * FROM sums ORDER BY id",
+    )
     .await;
 }

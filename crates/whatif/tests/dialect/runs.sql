@@ -13,7 +13,8 @@ SELECT id, array_agg(m)::text FROM a, generate_series(id + 2, id, -1) WITH ORDIN
 SELECT id, array_agg(m)::text FROM a CROSS JOIN LATERAL (VALUES (9), (id), (4)) v (m) GROUP BY id
 SELECT id, array_agg(m)::text FROM a, LATERAL (SELECT 9 AS m UNION ALL SELECT id) v GROUP BY id
 SELECT id, array_agg(m)::text FROM a, unnest(ARRAY[9, 2, 4]) m WHERE id = 2 GROUP BY id
-SELECT id, array_agg(m)::text FROM a CROSS JOIN (SELECT id AS m FROM b ORDER BY id DESC) s GROUP BY id
+SELECT id, array_agg(m)::text FROM a CROSS JOIN (SELECT id AS m FROM b ORDER BY id DESC) s WHERE id < 5 GROUP BY id
+SELECT a.id, array_agg(m)::text FROM a, LATERAL (SELECT b.id AS m FROM b WHERE a.id > 0 ORDER BY 1 DESC) s WHERE a.id = 5 GROUP BY 1
 SELECT a.id, array_agg(m)::text FROM a, LATERAL (SELECT b.id AS m FROM b WHERE b.k = a.k ORDER BY b.id DESC) s GROUP BY 1
 SELECT a.id, array_agg(m)::text FROM a, LATERAL (SELECT b.id AS m FROM b WHERE b.id > a.id ORDER BY 1 DESC LIMIT 3) s WHERE a.id = 1 GROUP BY 1
 SELECT a.id, array_agg(m)::text FROM a, LATERAL (SELECT m FROM unnest(ARRAY[9, a.id, 4]) m WHERE m > 1) s GROUP BY 1
@@ -42,3 +43,27 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT unnest(ARRAY[n + 2, n + 1]) FROM 
 WITH RECURSIVE r (n) AS (SELECT id FROM a WHERE id = 2 UNION ALL SELECT n * 10 + m FROM r, LATERAL (VALUES (n % 2 + 7), (0)) v (m) WHERE n < 50) SELECT n FROM r LIMIT 5
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT v.m FROM r, (VALUES (9), (5), (7)) v (m) WHERE n = 1) SELECT array_agg(n)::text FROM r
 SELECT id, (WITH RECURSIVE r (n) AS (SELECT id UNION ALL SELECT unnest(ARRAY[n * 10 + 7, n * 10]) FROM r WHERE n < 30) SELECT array_agg(n)::text FROM r) FROM a
+-- A run outlasts any join, and a window or a sort whose keys do not read its members.
+SELECT array_agg(m)::text FROM (SELECT id FROM a WHERE id = 1) o LEFT JOIN (SELECT id, m FROM a, unnest(ARRAY[9, id, 4]) m) s USING (id)
+SELECT array_agg(m)::text FROM (SELECT id FROM a WHERE id = 1) o JOIN (SELECT id, unnest(ARRAY[9, id, 4]) AS m FROM a) s ON s.id = o.id
+SELECT array_agg(m)::text FROM (SELECT id, m FROM a, unnest(ARRAY[9, id, 4]) m) s RIGHT JOIN (SELECT id FROM a WHERE id = 1) o USING (id)
+SELECT array_agg(m)::text FROM (SELECT id, m FROM a, unnest(ARRAY[9, id, 4]) m WHERE id = 2) s FULL JOIN (SELECT max(k) FROM nothing) o ON max = s.id
+SELECT array_agg(m)::text FROM (SELECT m, count(*) OVER (PARTITION BY id) AS n FROM a, unnest(ARRAY[9, id, 4]) m WHERE id = 2) s WHERE n > 1
+SELECT id, array_agg(m)::text FROM (SELECT id, m FROM a, unnest(ARRAY[9, id, 4]) m WHERE id < 3 ORDER BY id) s GROUP BY id
+SELECT array_agg(m ORDER BY id DESC)::text FROM a, unnest(ARRAY[9, id, 4]) m WHERE id = 2
+SELECT m, row_number() OVER (ORDER BY id) FROM a, unnest(ARRAY[9, id, 4]) m WHERE id = 2
+SELECT DISTINCT ON (k) m FROM a, unnest(ARRAY[9, id, 4]) m WHERE id = 1 ORDER BY k, id
+SELECT id, unnest(ARRAY[9, id, 4]) FROM a ORDER BY id LIMIT 4
+SELECT id, unnest(ARRAY[9, id, 4]) FROM a ORDER BY 1 DESC
+SELECT unnest(ARRAY['z', s, 'b']), count(*) FROM a WHERE s > '' GROUP BY s ORDER BY s OFFSET 1
+SELECT array_agg(m)::text FROM (SELECT unnest(ARRAY[9, id, 4]) AS m FROM a ORDER BY id) s
+SELECT a.id, m FROM a, LATERAL (SELECT id AS m FROM b WHERE b.id > a.id ORDER BY 1 DESC LIMIT 2) s WHERE a.id < 3 ORDER BY a.id
+SELECT id, unnest(ARRAY[9, id, 4]) AS m FROM a WHERE id < 3 ORDER BY id, m
+-- A client's limit takes any rows whose runs are not empty.
+SELECT m FROM a, unnest(ARRAY[9, 2, 4]) m WHERE id = 5 AND m > id - 3 LIMIT 1
+SELECT m, g FROM a, unnest(ARRAY[9, 2]) m, generate_series(7, 7) g WHERE id = 3 AND g > id LIMIT 1
+SELECT count(*) FROM (SELECT id FROM a JOIN (VALUES (9), (2)) v (m) ON m < id LIMIT 3) s
+-- A subquery's column is computed only for the rows that get to it.
+SELECT id, array_agg(CASE WHEN id <> 2 THEN q * m END)::text FROM (SELECT id, 6 / (id - 2) AS q FROM a WHERE id < 4) s, generate_series(1, 2) m GROUP BY id
+SELECT array_agg(q * m)::text FROM (SELECT id, 6 / (id - 2) AS q FROM a WHERE id < 3) s CROSS JOIN unnest(ARRAY[9, 4]) m JOIN (SELECT 1 AS id) o USING (id)
+SELECT m FROM (SELECT id, 6 / (id - 2) AS q FROM a) s, unnest(ARRAY[9, 4]) m WHERE id = 2 AND CASE WHEN id <> 2 THEN q > m ELSE true END LIMIT 1

@@ -1,5 +1,5 @@
 -- What scripts/freeze-format has versions 0.5.0 and 0.6.0 run after depot.sql: captures of many shapes, of which none may turn stale
--- in a later release, and only 0.5's `equal_numbers` fall into doubt. shapes.slt has the answers that they gave.
+-- in a later release, and only three of 0.5's fall into doubt. shapes.slt has the answers that they gave.
 CREATE SCHEMA shapes;
 SET search_path = shapes, public;
 

@@ -63,6 +63,7 @@ mod provisioning;
 mod pruning;
 mod questions;
 mod random_constraints;
+mod random_forms;
 mod random_questions;
 mod random_rights;
 mod random_views;

@@ -1,4 +1,4 @@
-//! The folders and backups of format 3 that `scripts/freeze-format` has saved. All their captures but one are sound.
+//! The folders and backups of format 3 that `scripts/freeze-format` has saved. All their captures but three are sound.
 
 use anyhow::Result;
 use bench::Service;
@@ -9,13 +9,16 @@ use crate::formats::tar;
 use crate::migration::{Archived, formats};
 use crate::migration_from_0_4::{check_is_built_on, depot_of, is_in_doubt, lay_lake, restored, scalar};
 
-/// Every answer is the released program's, and the only capture in doubt is one whose terms lack the order of equal values.
+/// Every answer is the released program's, and the only captures in doubt are those whose terms lack the order of equal values, or a side check.
 fn check_whole(service: &Service) -> Result<()> {
     (0..service.node_count()).try_for_each(|node| await_health(service, node))?;
-    bench::golden::run(service, &formats().join("shapes.slt"))?;
     let client = &mut service.connect(service.node_count() - 1)?;
-    let doubted = client.execute("SELECT name FROM whatif.captures WHERE reason LIKE 'in doubt%'")?.golden_rows();
-    assert_eq!(doubted, [["shapes.equal_numbers"]]);
+    let doubted = client.execute("SELECT name FROM whatif.captures WHERE reason LIKE 'in doubt%' ORDER BY 1")?;
+    assert_eq!(doubted.golden_rows(), [["shapes.equal_numbers"], ["shapes.materialised"], ["shapes.tested_once"]]);
+    let unneeded_zero = "WHAT IF (UPDATE shapes.usage SET units = 0 WHERE account >= 5) TABLE shapes.materialised";
+    assert_eq!(client.run(unneeded_zero)?.unwrap_err().code, "22012");
+    client.execute("ALTER CAPTURE shapes.materialised ACCEPT; ALTER CAPTURE shapes.tested_once ACCEPT")?;
+    bench::golden::run(service, &formats().join("shapes.slt"))?;
     let rerun = client.execute("TABLE shapes.equal_numbers")?.golden_rows();
     client.execute("SET undeclared = refuse")?;
     let refusal = client.run("TABLE shapes.equal_numbers")?.unwrap_err();

@@ -31,22 +31,33 @@ fn assert_explanations_hold(questions: &[(&str, &str)]) {
     let (mut ours, mut theirs) = (service.connect(0).unwrap(), Connection::to_oracle(&oracle).unwrap());
     ours.execute(TABLES).unwrap();
     theirs.execute(TABLES).unwrap();
+    let unfounded =
+        |(query, condition): &(&str, &str)| unfounded_explanations([&mut ours, &mut theirs], query, "", condition);
+    let failures = Vec::from_iter(questions.iter().flat_map(unfounded));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The SQL of each explanation that lacks its row, here or in PostgreSQL. The capture has these further `lines` in its `ALLOW`.
+pub fn unfounded_explanations(
+    [ours, theirs]: [&mut Connection; 2],
+    query: &str,
+    lines: &str,
+    condition: &str,
+) -> Vec<String> {
     let mut failures = vec![];
-    for (query, condition) in questions {
-        ours.execute(&format!("CREATE OR REPLACE CAPTURE q AS {query} ALLOW (WHY NOT)")).unwrap();
-        for explanation in ours.execute(&format!("WHY NOT q WHERE {condition}")).unwrap().rows {
-            let [verdict, _, sql, row] = [0, 1, 2, 3].map(|place| explanation[place].clone().unwrap_or_default());
-            assert_eq!(verdict, "explained", "{query}");
-            let has_rows = |connection: &mut Connection, condition: &str| {
-                let rerun = connection.run(&format!("SELECT FROM ({sql}) r WHERE {condition}")).unwrap();
-                rerun.is_ok_and(|answer| !answer.rows.is_empty())
-            };
-            if !has_rows(&mut theirs, &format!("to_jsonb(r) = $row${row}$row$")) || !has_rows(&mut ours, condition) {
-                failures.push(format!("{sql}\n  lacks {row}"));
-            }
+    ours.execute(&format!("CREATE OR REPLACE CAPTURE q AS {query} ALLOW (WHY NOT{lines})")).unwrap();
+    for explanation in ours.execute(&format!("WHY NOT q WHERE {condition}")).unwrap().rows {
+        let [verdict, _, sql, row] = [0, 1, 2, 3].map(|place| explanation[place].clone().unwrap_or_default());
+        assert_eq!(verdict, "explained", "{query}");
+        let has_rows = |connection: &mut Connection, condition: &str| {
+            let rerun = connection.run(&format!("SELECT FROM ({sql}) r WHERE {condition}")).unwrap();
+            rerun.is_ok_and(|answer| !answer.rows.is_empty())
+        };
+        if !has_rows(theirs, &format!("to_jsonb(r) = $row${row}$row$")) || !has_rows(ours, condition) {
+            failures.push(format!("{sql}\n  lacks {row}"));
         }
     }
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    failures
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod wanted;
 
 use std::collections::HashMap;
 
+use algebra::build::unless_failing;
 use algebra::{Fresh, JoinKind, Plan, Source};
 use exact::{Aggregate, Expr, Fold, Function, Result, Type, Value};
 use language::{Mark, OperatorKind, Traceable};
@@ -52,6 +53,8 @@ pub enum Care {
     KeepsGuards,
     /// And a conjunct that can fail waits for its guard.
     TestsFallibleLast,
+    /// And whatever still fails is NULL, as the list of a row does that the query's `WHERE` drops before the join to that list.
+    SparesAll,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -59,6 +62,17 @@ enum Goal {
     Operators(Care),
     /// Every operator is relaxed, and the right rows of each join are counted.
     Partners,
+}
+
+/// The value, but NULL where it would fail. An equality stays one, so that it can still be a join's key.
+fn spared(value: Expr) -> Expr {
+    match value {
+        Expr::Call { function: function @ (Function::And | Function::Equal | Function::Same), args, ty } => {
+            Expr::Call { function, args: args.into_iter().map(spared).collect(), ty }
+        }
+        value if value.can_fail() => unless_failing(value),
+        value => value,
+    }
 }
 
 impl<'a> Trace<'a> {
@@ -88,7 +102,7 @@ impl<'a> Trace<'a> {
             }
             _ => None,
         });
-        expr
+        if self.goal == Goal::Operators(Care::SparesAll) { spared(expr) } else { expr }
     }
 
     /// One of the query's values as the question reads it, which is also on rows that the query drops first.
@@ -96,9 +110,7 @@ impl<'a> Trace<'a> {
         if !value.can_fail() || !matches!(self.goal, Goal::Operators(care) if care >= Care::SparesValues) {
             return value;
         }
-        let (fails, ty) =
-            (Expr::Call { function: Function::Fails, args: vec![value.clone()], ty: Type::Bool }, value.ty());
-        Expr::Call { function: Function::Case, args: vec![fails, Expr::null(ty), value], ty }
+        unless_failing(value)
     }
 
     fn unmarked(&self, plan: &Plan) -> Plan {
@@ -196,7 +208,7 @@ impl<'a> Trace<'a> {
 
     fn filtered(&mut self, input: &Plan, conditions: &[Expr], wanted: Wanted) -> Result<Plan> {
         let (mut rows, mut conditions) = (self.rows(input, wanted)?, Vec::from_iter(conditions));
-        if self.goal == Goal::Operators(Care::TestsFallibleLast) {
+        if matches!(self.goal, Goal::Operators(care) if care >= Care::TestsFallibleLast) {
             conditions.sort_by_key(|condition| condition.can_fail());
         }
         for condition in conditions {

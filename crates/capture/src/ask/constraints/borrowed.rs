@@ -13,7 +13,7 @@ use std::sync::Arc;
 use exact::{Code, Error, Result};
 use futures::FutureExt;
 use language::{Edit, WhatIf};
-use tables::{Constrained, Found, Id};
+use tables::{Constrained, Constraint, Found, Id};
 
 use super::{Suspect, captured_as, captured_constraints};
 use crate::ask::database::{Database, Subqueries, needed_statements};
@@ -23,7 +23,7 @@ use crate::stored::Capture;
 /// What a check gets of the statements that it has passed over, for one table.
 #[derive(Clone)]
 pub(super) enum Borrowed {
-    /// Nothing. The capture that has the table has taken the suspect in too, and the check is that one's.
+    /// Nothing. The capture that has the table has taken the suspect in too and knows the same keys, so the check is that one's.
     CheckedThere,
     /// Those before the suspect, of this version.
     Edits(Arc<Constrained>, Vec<Edit>),
@@ -55,7 +55,7 @@ impl<'a> Database<'a> {
                     continue;
                 }
                 let borrowed = match asked.iter().find(|database| is_of(database, found)) {
-                    Some(lender) if lender.suspects.iter().any(|it| it.place == place) => Borrowed::CheckedThere,
+                    Some(lender) if self.is_checked_by(lender, &self.suspects[at], id) => Borrowed::CheckedThere,
                     Some(lender) => lender.lend(id, place).await?,
                     None => {
                         if let std::collections::btree_map::Entry::Vacant(unmade) = made.entry(found.entry.id) {
@@ -68,6 +68,16 @@ impl<'a> Database<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the lender checks the suspect too, against each foreign key that this database has between its table and the `other`.
+    fn is_checked_by(&self, lender: &Database, suspect: &Suspect, other: Id) -> bool {
+        let lenders = lender.suspects.iter().find(|it| it.place == suspect.place).zip(lender.as_captured(other));
+        let Some((its_suspect, its_other)) = lenders else { return false };
+        let today = || self.scope.stored.values().find(|it| it.entry.id == other).map(|it| it.entry.constrained());
+        let own_other = self.as_captured(other).map(|version| version.constrained()).or_else(today);
+        let known = keys_between(&its_suspect.table.constrained(), Some(&its_other.constrained()), other);
+        keys_between(&suspect.table.constrained(), own_other.as_deref(), other).iter().all(|key| known.contains(key))
     }
 
     /// Whether a suspect has passed over any statement.
@@ -110,4 +120,13 @@ impl<'a> Database<'a> {
         let edits = earlier.filter(|change| change.table == *name).map(|change| change.edit.clone());
         Ok(Borrowed::Edits(version, edits.collect()))
     }
+}
+
+/// The enforced foreign keys from a table to the one with this `id`, and back if that is known. Their names do not count.
+fn keys_between(table: &Constrained, other: Option<&Constrained>, id: Id) -> Vec<Constraint> {
+    let directions = [(table, id)].into_iter().chain(other.map(|other| (other, table.id)));
+    let keys = directions.flat_map(|(child, parent)| {
+        child.constraints.enforced().filter(move |key| key.parent().is_some_and(|link| link.id == parent))
+    });
+    keys.map(|key| Constraint { name: String::new(), ..key.clone() }).collect()
 }

@@ -21,6 +21,7 @@ impl Decorrelator<'_> {
         }
         let (outer, whole) = (left.columns(), &self.builder.whole);
         let mut own = WholeParts { outputs: Default::default(), ..whole.clone() };
+        own.unnested.retain(|mark, _| self.builder.is_materialised(*mark));
         let (mut marks, mut has_holder) = (vec![], false);
         rows.walk(&mut |node| {
             for column in node.defines() {
@@ -74,6 +75,7 @@ impl PlanBuilder {
     fn unmark(&mut self, plan: &mut Plan, marks: &[Column]) {
         let renamed = HashMap::from_iter(marks.iter().map(|mark| (*mark, self.column(mark.ty))));
         for (old, new) in &renamed {
+            self.whole.unnested.extend(self.whole.outputs.get(old).map(|outputs| (*new, outputs.clone())));
             self.marks.extend(self.marks.get(old).map(|first| (*new, *first)));
             self.fences.extend(self.fences.get(old).map(|is_said| (*new, *is_said)));
         }

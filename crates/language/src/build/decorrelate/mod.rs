@@ -97,7 +97,9 @@ impl Decorrelator<'_> {
     pub fn dependent_join(&mut self, mut left: Plan, kind: JoinKind, mut right: Plan, on: Vec<Expr>) -> Result<Plan> {
         self.keeps_order = Order::of(&right).is_nested;
         let holders = self.hold_checks(&mut left, &mut right, None)?;
-        if kind == JoinKind::Left {
+        // PostgreSQL leaves out a left join that nothing reads, if that repeats no row. It runs no side whose condition is never true.
+        let is_constant = |condition: &Expr| condition.columns().is_empty() && *condition != true.into();
+        if kind == JoinKind::Left && (right.may_be_known_distinct() || on.iter().any(is_constant)) {
             self.note_answer(holders, right.columns());
         }
         self.join_to_each(left, kind, right, on)

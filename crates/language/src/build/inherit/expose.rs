@@ -9,14 +9,16 @@
 //!
 //! A list or a document counts by its digest, since a sort would otherwise hold it once for each of its members.
 
+use algebra::build::{conjuncts, unless_failing};
 use algebra::{JoinKind, Plan, SortKey, Window};
 use exact::{Column, Columns, Expr, Function, Type, WindowCall, WindowFunction};
 use itertools::Itertools;
 
 use super::rounds::order_of_recursion;
-use super::{Order, is_led_by_right, repeats_rows};
+use super::{Order, is_led_by_right, open_members, repeats_rows};
 use crate::build::PlanBuilder;
 use crate::build::expr::{bigint, boolean_call, canonical, identity};
+use crate::build::pull_up::written_out;
 
 /// How a join whose right side has no order takes the partners of rows that are alike in all keys of their order.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,11 +29,22 @@ pub enum Twins {
     Apart,
 }
 
+/// One of the keys that tell apart the rows which runs are made from.
+#[derive(Clone, Copy)]
+pub struct IdentityKey {
+    pub key: Column,
+    /// What the key stands for.
+    pub column: Column,
+    pub is_digest: bool,
+}
+
 /// What the operators above need of a plan.
 #[derive(Clone)]
 struct Reader {
     /// The columns that they read, or that decide which rows they get.
     read: Columns,
+    /// Those of them that an equality reads, which may be a join's key.
+    equated: Columns,
     /// A sort is done again above, so it stays only where a limit depends on it.
     is_limit: bool,
     twins: Twins,
@@ -44,19 +57,25 @@ pub fn inherited_order(plan: &mut Plan, twins: Twins, builder: &mut PlanBuilder)
 
 /// The same, where only these of its columns are `read`.
 pub fn order_for_reader(plan: &mut Plan, read: Columns, twins: Twins, builder: &mut PlanBuilder) -> Vec<SortKey> {
-    builder.expose(plan, Reader { read, is_limit: false, twins })
+    builder.expose(plan, Reader { read, equated: Columns::new(), is_limit: false, twins })
 }
 
 impl PlanBuilder {
     fn expose(&mut self, plan: &mut Plan, mut reader: Reader) -> Vec<SortKey> {
-        let is_unordered = matches!(plan, Plan::Keep { .. }) && !Order::of(plan).shows();
+        let is_unordered =
+            matches!(plan, Plan::Keep { .. } | Plan::Join { kind: JoinKind::Full, .. }) && !Order::of(plan).shows();
         let (is_led_by_right, repeats_rows) = (is_led_by_right(plan), repeats_rows(plan));
         let computed = Columns::from_iter(plan.exprs().into_iter().flat_map(Expr::columns));
         if !matches!(plan, Plan::Extend { column, .. } if !reader.read.contains(column)) {
             reader.read.extend(computed.iter().copied());
         }
+        if let Plan::Filter { conditions, .. } | Plan::Join { on: conditions, .. } = plan {
+            let is_equality = |it: &Expr| matches!(it, Expr::Call { function: Function::Equal, .. });
+            let equalities = conditions.iter().cloned().flat_map(conjuncts).filter(is_equality);
+            reader.equated.extend(equalities.flat_map(|equality| equality.columns()));
+        }
         match plan {
-            Plan::Scan { .. } | Plan::Aggregate { .. } | Plan::Join { kind: JoinKind::Full, .. } => vec![],
+            Plan::Scan { .. } | Plan::Aggregate { .. } => vec![],
             Plan::Values { rows, .. } if rows.len() <= 1 => vec![],
             Plan::Values { columns, rows } => {
                 let row_number = self.column(Type::Int8);
@@ -75,7 +94,7 @@ impl PlanBuilder {
             Plan::Limit { input, .. } => {
                 self.expose(input, Reader { is_limit: true, twins: Twins::Together, ..reader })
             }
-            Plan::Keep { .. } if is_unordered => vec![],
+            Plan::Keep { .. } | Plan::Join { .. } if is_unordered => vec![],
             Plan::Keep { input, columns } => {
                 let keys = self.expose(input, reader);
                 let hidden = keys.iter().map(|key| key.column).filter(|key| !columns.contains(key));
@@ -84,7 +103,15 @@ impl PlanBuilder {
             }
             Plan::Union { inputs, columns } => self.order_of_union(inputs, columns),
             Plan::Recursion { inputs, recursion } => order_of_recursion(inputs, recursion, self),
-            Plan::Window { window, .. } if !window.sort_keys().is_empty() => window.sort_keys(),
+            Plan::Window { input, window } if !window.sort_keys().is_empty() => {
+                let mut keys = window.sort_keys();
+                let (sorted_by, read) =
+                    (keys.iter().map(|key| key.column).collect(), Vec::from_iter(reader.read.clone()));
+                if window.tie_breakers.is_empty() && !open_members(input, &sorted_by, &read).is_empty() {
+                    keys.extend(self.expose(input, reader));
+                }
+                keys
+            }
             Plan::Filter { input, .. }
             | Plan::Extend { input, .. }
             | Plan::Window { input, .. }
@@ -130,7 +157,7 @@ impl PlanBuilder {
     fn order_of_runs(&mut self, rows: &mut Plan, reader: Reader, split: &Columns) -> Vec<SortKey> {
         let is_total = Order::of(rows).is_total;
         let read = Vec::from_iter(rows.columns().into_iter().filter(|column| reader.read.contains(column)));
-        let mut keys = self.expose(rows, reader);
+        let mut keys = self.expose(rows, reader.clone());
         if is_total {
             return keys;
         }
@@ -140,15 +167,18 @@ impl PlanBuilder {
             let is_large = column.ty.member().is_some()
                 || matches!(column.ty, Type::Json | Type::Jsonb)
                 || (column.ty == Type::Text && split.contains(&column));
-            let key = if is_large { self.compute(rows, digest(column)) } else { column };
-            self.identities.push((key, column));
+            // A subquery's column may be meant only for the rows that a later guard lets through.
+            let fallible = (!reader.equated.contains(&column)).then(|| written_out(rows, column, &self.pullable));
+            let value = fallible.flatten().map_or(column, |value| self.compute(rows, unless_failing(value)));
+            let key = if is_large { self.compute(rows, digest(value)) } else { value };
+            self.identities.push(IdentityKey { key, column, is_digest: is_large });
             let mut own = vec![key];
             if key.ty.has_synonyms() {
-                own.push(self.compute(rows, identity(&column).expect("every type has a text")));
+                own.push(self.compute(rows, identity(&value).expect("every type has a text")));
             }
             keys.extend(own.iter().copied().map(SortKey::ascending));
             // The digest or the spelling parts equal values that differ. The column itself lets conditions on it pass the window.
-            partition.extend(own.into_iter().rev().chain(is_large.then_some(column)));
+            partition.extend(own.into_iter().rev().chain(is_large.then_some(value)));
         }
         keys.push(self.number_within(rows, Window { partition, ..Window::default() }));
         self.tie_breakers.extend(keys[first..].iter().map(|key| key.column));

@@ -14,12 +14,16 @@
 //! that decide it are carried up to that place (`expose`, and `rounds` for a recursion), and the rows are sorted there.
 
 mod expose;
+mod first_rows;
+mod members;
 mod rounds;
 
 use algebra::{JoinKind, LAST_ROUND, Plan, SortKey, Source, join_keys};
 use exact::{Column, Expr, Function, Type, Value};
 
-pub use self::expose::{Twins, inherited_order, order_for_reader};
+pub use self::expose::{IdentityKey, Twins, inherited_order, order_for_reader};
+pub use self::first_rows::{limit_branches, limit_runs};
+pub use self::members::open_members;
 use super::PlanBuilder;
 use super::decorrelate::depends;
 
@@ -57,7 +61,7 @@ impl Order {
         let single = Order { is_single: true, is_total: true, ..Order::default() };
         let [listed, sorted] = [Origin::List, Origin::Sort].map(|origin| Order { origin, ..Order::default() });
         match plan {
-            Plan::Scan { .. } | Plan::Join { kind: JoinKind::Full, .. } => Order::default(),
+            Plan::Scan { .. } => Order::default(),
             Plan::Values { rows, .. } if rows.len() > 1 => Order { is_total: true, ..listed },
             Plan::Values { .. } => single,
             Plan::Aggregate { keys, .. } if keys.is_empty() => single,
@@ -65,9 +69,11 @@ impl Order {
             Plan::Sort { input, keys } if keys.is_empty() => Order { is_nested: true, ..Order::of(input) },
             // A step finds the last round numbered.
             Plan::Sort { input, .. } if is_last_round(input) => Order { is_total: true, ..sorted },
-            Plan::Sort { .. } => Order { ties_only_twins: true, ..sorted },
+            Plan::Sort { input, .. } => Order { ties_only_twins: true, has_runs: Order::of(input).has_runs, ..sorted },
             Plan::Recursion { .. } => sorted,
-            Plan::Window { window, .. } if !window.sort_keys().is_empty() => listed,
+            Plan::Window { input, window } if !window.sort_keys().is_empty() => {
+                Order { has_runs: Order::of(input).has_runs, ..listed }
+            }
             Plan::Union { inputs, .. } => {
                 Order { ties_only_twins: true, ..if inputs.iter().any(is_sorted) { sorted } else { listed } }
             }
@@ -89,10 +95,20 @@ impl Order {
             | Plan::Window { input, .. }
             | Plan::Limit { input, .. }
             | Plan::Vary { input, .. } => Order::of(input),
-            Plan::Series { input, .. } => Order::of(input).with_runs(Order { is_total: true, ..listed }),
+            Plan::Series { input, .. } => {
+                let rows = Order::of(input);
+                // No join can lose an order that is made after it.
+                let rows =
+                    Order { is_through_a_join: rows.is_through_a_join && (rows.shows() || rows.is_single), ..rows };
+                rows.with_runs(Order { is_total: true, ..listed })
+            }
             Plan::Join { kind, left, right, .. } => {
                 let (outer, inner) = if is_led_by_right(plan) { (right, left) } else { (left, right) };
-                let order = Order { is_through_a_join: true, ..Order::of(outer) };
+                let order = match Order::of(outer) {
+                    Order { has_runs, .. } if *kind == JoinKind::Full => Order { has_runs, ..Order::default() },
+                    order => order,
+                };
+                let order = Order { is_through_a_join: true, ..order };
                 match Order::of(inner) {
                     _ if kind.is_existence_test() => order,
                     inner if inner.is_nested => order.with_runs(inner),
@@ -164,8 +180,8 @@ pub fn is_listed(plan: &Plan) -> bool {
 
 /// The right side of a join with these conditions, marked if each left row meets its partners in that side's order.
 ///
-/// That is so where PostgreSQL has only a nested loop: for a lateral side, or one that no equality joins. The mark is a sort without
-/// keys. It survives decorrelation and copying, and goes when the plan is finished.
+/// That is so where PostgreSQL has only a nested loop: for a lateral side, or one that no equality joins. A side that has runs keeps them in
+/// any join, as it would if their series stood after the join. The mark is a sort without keys. It survives decorrelation and copying, and goes when the plan is finished.
 pub fn nested_loop_side(left: &Plan, right: Plan, conditions: &[Expr]) -> Plan {
     let order = Order::of(&right);
     if !order.shows() || order.is_single {
@@ -174,20 +190,10 @@ pub fn nested_loop_side(left: &Plan, right: Plan, conditions: &[Expr]) -> Plan {
     let (outer, own) = (left.columns(), right.columns());
     let is_keyed =
         join_keys(conditions, &outer).0.iter().any(|key| own.iter().any(|it| key.right.columns().contains(it)));
-    if is_keyed && !depends(&right, &outer) { right } else { Plan::Sort { input: Box::new(right), keys: vec![] } }
-}
-
-/// Lets each branch of a `UNION ALL` that has no order of its own stop after any `count` rows.
-pub fn limit_branches(plan: &mut Plan, count: &Expr) {
-    match plan {
-        Plan::Keep { input, .. } | Plan::Extend { input, .. } => limit_branches(input, count),
-        Plan::Union { inputs, .. } => {
-            for branch in inputs.iter_mut().filter(|branch| !Order::of(branch).shows()) {
-                let offset = Expr::null(Type::Int8);
-                *branch = Plan::Limit { input: Box::new(branch.take()), offset, count: count.clone() };
-            }
-        }
-        _ => {}
+    if is_keyed && !order.has_runs && !depends(&right, &outer) {
+        right
+    } else {
+        Plan::Sort { input: Box::new(right), keys: vec![] }
     }
 }
 

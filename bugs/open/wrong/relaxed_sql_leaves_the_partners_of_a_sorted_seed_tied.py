@@ -1,9 +1,8 @@
-"""WHY NOT explains a row of a recursion under a LIMIT or row_number(), and relaxed_sql does not give that row on PostgreSQL. Known from journal/recursion.md.
+"""relaxed_sql lacks its row if a recursion has a listed seed, and a LIMIT cuts through the partners of one of its rows.
 
 Promise: 44 and 134. docs/sql.md: "Relaxed SQL spells out how ties are broken".
-What happens: we take the rows of one round by their values, and PostgreSQL as its join gives them. The SQL numbers the recursion's rows as they come.
-Cause: order_of_recursion in language/src/build/inherit.rs leaves a row's partners tied, and relaxable/numbering.rs has no way to write the round.
-Control: an ORDER BY before the LIMIT.
+Cause: we take a round by the seed's row and then by value, and relaxable/rounds.rs has no column for the former.
+Control: a seed of one row.
 """
 
 import json
@@ -33,12 +32,8 @@ with lab.postgres() as oracle, lab.Cluster(flags=["--memory-mib", "1024"]) as cl
             for own, (*_, row, _) in zip(rows, found, strict=False)
         )
 
-    tree = "WITH RECURSIVE tree (id) AS (SELECT 1 UNION ALL SELECT a.id FROM tree t JOIN accounts a ON a.parent = t.id WHERE a.live) "
-    assert holds(tree + "SELECT id FROM tree ORDER BY id LIMIT 2", "id = 3"), "the control fails"
-    shows = not all(
-        [
-            holds(tree + "SELECT id FROM tree LIMIT 2", "id = 3"),
-            holds(tree + "SELECT id, row_number() OVER () AS n FROM tree", "id = 3"),
-        ]
-    )
+    step = "UNION ALL SELECT a.id FROM tree t JOIN accounts a ON a.parent = t.id WHERE a.live"
+    query = "WITH RECURSIVE tree (id) AS ({} " + step + ") SELECT id FROM tree LIMIT {}"
+    assert holds(query.format("SELECT 1", 2), "id = 3"), "the control fails"
+    shows = not holds(query.format("VALUES (1), (2)", 3), "id = 3")
 lab.verdict(shows, "relaxed_sql lacks the row that it explains")
