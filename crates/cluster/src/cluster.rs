@@ -127,9 +127,10 @@ impl Cluster {
         Ok(outcome)
     }
 
-    /// Waits for the right to fill the cache from many terms. `None` if the cluster is too busy with other statements than this one's like.
-    pub async fn book_fill(&self) -> Option<FillTurn> {
-        self.node.peers.book_fill(self.statement).await
+    /// Waits for the right to fill the cache from many terms. `None` if the cluster is too busy with other statements than this one's like,
+    /// which it never is for a value that `is_lasting`: one that no refresh will soon discard.
+    pub async fn book_fill(&self, is_lasting: bool) -> Option<FillTurn> {
+        self.node.peers.book_fill(self.statement, is_lasting).await
     }
 
     /// The gate's address, and what it knows.

@@ -58,10 +58,16 @@ pub struct Cache {
     state: Mutex<State>,
     /// Told when a value comes whose manifest is not known to be current.
     pub(crate) doubted: Notify,
-    /// Held by whoever fills the cache from many terms, so that a node starts one such pass at a time.
-    pub long_pass: tokio::sync::Mutex<()>,
-    /// Has a place for each level that scenarios have ordered, and that waits for such a pass.
-    pub line_for_long_pass: tokio::sync::Semaphore,
+    /// For values that a refresh will soon discard, and for lasting ones, which do not wait behind those.
+    long_passes: [LongPasses; 2],
+}
+
+/// Those who fill a cache from many terms.
+pub struct LongPasses {
+    /// Held during a pass, so that a node starts one at a time.
+    pub turn: tokio::sync::Mutex<()>,
+    /// Has a place for each level that scenarios have ordered, and that waits for its turn.
+    pub line: tokio::sync::Semaphore,
 }
 
 type Slot = (TypeId, Segment, [u8; 32]);
@@ -112,9 +118,16 @@ impl Cache {
             quota_bytes,
             state: Mutex::new(State { metrics, ..State::default() }),
             doubted: Notify::new(),
-            long_pass: Default::default(),
-            line_for_long_pass: tokio::sync::Semaphore::new(LONG_PASSES_IN_LINE_MAX),
+            long_passes: [(); 2].map(|()| LongPasses {
+                turn: Default::default(),
+                line: tokio::sync::Semaphore::new(LONG_PASSES_IN_LINE_MAX),
+            }),
         }
+    }
+
+    /// Those that make lasting values, or the others.
+    pub fn long_passes(&self, are_lasting: bool) -> &LongPasses {
+        &self.long_passes[usize::from(are_lasting)]
     }
 
     /// The most that one thing should take, in all its parts. More would push out too much else.

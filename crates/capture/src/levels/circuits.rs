@@ -227,7 +227,7 @@ pub fn build_own_circuits(dataflow: &Dataflow, found: Found) {
     let Some(manifest) = found.snapshot.as_ref().map(|it| it.id()).filter(|_| terms > NEGLIGIBLE_TERMS) else { return };
     let (node, dataflow) = (&dataflow.node, dataflow.clone());
     let work = || async move {
-        let _turn = dataflow.node.circuits.long_pass.lock().await;
+        let _turn = dataflow.node.circuits.long_passes(false).turn.lock().await;
         let Some(Capture { polynomials, .. }) = Capture::of(&found.entry)? else { return Ok(()) };
         build_circuits(&dataflow, &found, &polynomials.content, &|id| polynomials.input(&found, id), Extent::Here).await
     };

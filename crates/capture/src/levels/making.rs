@@ -24,6 +24,8 @@ const SENT_BYTES_MAX: usize = 256 << 10;
 const DECODED_TIMES: usize = 4;
 /// A core makes a level from so many terms in about a twentieth of a second.
 const TERMS_A_SECOND_OF_LIFE: u64 = 150_000;
+/// A level is lasting if its capture's version is likely to stay for so long.
+const LASTING_LIFE_S: u64 = 300;
 /// By then nobody may want the level any more.
 const TURN_AWAITED_FOR: Duration = Duration::from_secs(20);
 
@@ -51,17 +53,26 @@ impl Order {
         self.dataflow.node.cache.get::<NotWorthMaking>(&self.key).is_some_and(|refused| refused.0 >= self.want)
     }
 
+    /// How long its capture's version is likely to stay. One that was refreshed by hand may be again, as soon.
+    fn life_s(&self) -> u64 {
+        let Some(origin) = self.found.entry.origin() else { return u64::MAX };
+        match &origin.upkeep {
+            Upkeep::Every { period, .. } => origin.age().as_secs().max((period.span() / 1_000_000) as u64),
+            _ if origin.refreshed.is_some() => origin.age().as_secs(),
+            _ => u64::MAX,
+        }
+    }
+
     /// Whether its capture's schedule will replace this version before the level has paid for its making.
     pub fn is_fleeting(&self) -> bool {
         let (Some(origin), Ok(Some(capture))) = (self.found.entry.origin(), Capture::of(&self.found.entry)) else {
             return false;
         };
-        let Upkeep::Every { period, .. } = &origin.upkeep else { return false };
         let Dataflow { cluster, node, thresholds, .. } = &self.dataflow;
-        let life_s = origin.age().as_secs().max((period.span() / 1_000_000) as u64);
         let terms =
             capture.polynomials.content.terms_serving(&self.live) / (cluster.node_count() * node.cores).max(1) as u64;
-        terms > thresholds.shrink(TERMS_A_SECOND_OF_LIFE).saturating_mul(life_s)
+        matches!(origin.upkeep, Upkeep::Every { .. })
+            && terms > thresholds.shrink(TERMS_A_SECOND_OF_LIFE).saturating_mul(self.life_s())
     }
 
     pub fn chore(self) -> Chore {
@@ -124,14 +135,15 @@ impl Order {
         if effort == Effort::Fetch || !self.at_hand()?.polynomials().needs_shards(&self.live) {
             return making.await;
         }
+        let is_lasting = self.life_s() >= LASTING_LIFE_S;
+        let passes = node.cache.long_passes(is_lasting);
         if !self.is_booked {
-            let _turn = node.cache.long_pass.lock().await;
+            let _turn = passes.turn.lock().await;
             return making.await;
         }
         let no_time = || Error::new(Code::NOT_MADE, "the cluster has no time for it");
-        let _place =
-            self.gives_way.then(|| node.cache.line_for_long_pass.try_acquire()).transpose().map_err(|_| no_time())?;
-        let turns = async { (node.cache.long_pass.lock().await, cluster.book_fill().await) };
+        let _place = self.gives_way.then(|| passes.line.try_acquire()).transpose().map_err(|_| no_time())?;
+        let turns = async { (passes.turn.lock().await, cluster.book_fill(is_lasting).await) };
         match tokio::time::timeout(TURN_AWAITED_FOR, turns).await {
             Ok((_own_turn, Some(turn))) => turn.hold_during(making).await,
             _ => Err(no_time()),

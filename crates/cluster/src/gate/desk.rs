@@ -63,7 +63,7 @@ pub(crate) struct Booked {
 /// The right to fill the cache from many terms, until it is dropped.
 pub struct FillTurn {
     claim: Claim,
-    statement: u64,
+    call: GateCall,
 }
 
 impl Desk {
@@ -130,12 +130,13 @@ impl Peers {
     }
 
     /// Waits for the right to fill the cache for statements of this shape. `None` if the cluster is too busy with others.
-    pub async fn book_fill(self: &Arc<Self>, statement: u64) -> Option<FillTurn> {
+    pub async fn book_fill(self: &Arc<Self>, statement: u64, is_lasting: bool) -> Option<FillTurn> {
         let mut claim = self.claim(Reach::Cluster);
+        let call = GateCall::Fill { id: claim.id, statement, is_lasting };
         let mut backoff = self.context.settings.backoff().between(ASKED_AGAIN_AFTER, FILL_ASKED_AGAIN_WITHIN);
         loop {
-            match claim.ask(GateCall::Fill(claim.id, statement)).await {
-                Ruling::Granted => return Some(FillTurn { claim, statement }),
+            match claim.ask(call.clone()).await {
+                Ruling::Granted => return Some(FillTurn { claim, call }),
                 Ruling::Later => backoff.pause().await,
                 _ => return None,
             }
@@ -259,7 +260,7 @@ impl FillTurn {
         let renewing = async {
             loop {
                 sleep(LEASE / 3).await;
-                self.claim.ask(GateCall::Fill(self.claim.id, self.statement)).await;
+                self.claim.ask(self.call.clone()).await;
             }
         };
         tokio::select! {

@@ -133,9 +133,9 @@ impl Ledger {
                 }
                 Ruling::Granted
             }
-            GateCall::Fill(id, statement) => {
+            GateCall::Fill { id, statement, is_lasting } => {
                 let own_load = self.prices.load_of(statement, now) / self.speed(now);
-                self.fills.book(id, self.load(now), own_load, now)
+                self.fills.book(id, is_lasting, self.load(now), own_load, now)
             }
             GateCall::Release(id, settlement) => {
                 self.fills.release(id, now);

@@ -103,7 +103,12 @@ pub(crate) struct Bid {
 pub(crate) enum GateCall {
     Book(Bid),
     /// Asks to fill the cache for the sake of this statement's shape, or to go on with that.
-    Fill(BookingId, u64),
+    Fill {
+        id: BookingId,
+        statement: u64,
+        /// Whether no refresh will soon discard what it makes.
+        is_lasting: bool,
+    },
     /// The work is still under way. A gate that has not heard of it enters it now.
     Renew(Turn),
     /// The work is over, and perhaps done.
