@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use tokio::runtime::{Builder, Runtime};
 
 /// For all work that no analyst waits for.
-const BACKGROUND_NICENESS: i32 = 15;
+const BACKGROUND_NICENESS: i32 = 19;
 
 const THREADS_MAX: usize = 16;
 
