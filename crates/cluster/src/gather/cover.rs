@@ -30,6 +30,10 @@ const LAG_FLOOR: Duration = Duration::from_millis(25);
 const LAST_ONE_IN: usize = 8;
 /// Booked work may stand in lines, and only its first holder may have a circuit for it. So it has twice the usual time, and at least this and its price.
 const BOOKED_LAG_FLOOR: Duration = Duration::from_millis(200);
+/// From this booked load on, every holder has a line now and then. One that is behind is most likely serving its line, and a stand-in
+/// would take several times as long, without circuits or open terms. So a request lags only once it has been out for so long and its price.
+const BUSY_FROM_LOAD: f64 = 0.1;
+const BUSY_LAG_FLOOR: Duration = Duration::from_millis(700);
 /// A request in another's place has at least so long before it lags too, since its node may have to open its terms first.
 const REPEAT_LAG_FLOOR: Duration = Duration::from_millis(500);
 /// The `unreachable_timeout` of the other holders, once one has waited for all of the statement's.
@@ -210,10 +214,12 @@ impl Gather<'_> {
     /// When the requests that are still out lag, if the others have taken this long.
     fn lags_after(&self, elapsed: Duration, are_last: bool) -> Duration {
         let usual = self.asks.lags_after(elapsed);
+        let is_busy = self.peers.desk.load() >= BUSY_FROM_LOAD;
         match &self.turn {
-            Some((turn, _)) if turn.class != Class::Light || !turn.crowded_for.is_zero() => {
-                (usual * 2).max(BOOKED_LAG_FLOOR + turn.price)
-            }
+            Some((turn, _)) if is_busy => (usual * 2).max(BUSY_LAG_FLOOR + turn.price),
+            // Fills and the stages of refreshes are not booked, and wait behind all that is.
+            None if is_busy && !self.is_light => (usual * 2).max(BUSY_LAG_FLOOR),
+            Some((turn, _)) if turn.class != Class::Light => (usual * 2).max(BOOKED_LAG_FLOOR + turn.price),
             // A host has paused them, and with time to spare a repeat costs next to nothing.
             Some(_) if are_last && !self.asks.gathers() => elapsed * 5 / 4 + LAG_FLOOR / 5,
             _ => usual,

@@ -11,8 +11,9 @@ use rand::SeedableRng;
 use tokio::time::{Instant, sleep};
 
 use super::client::{Job, Work, all_shards, listing};
-use super::cores::{BUILT, STARVED};
+use super::cores::{BUILT, STARVED, take_core};
 use super::gates::{Stream, Waits, answered, longest, setting};
+use super::overload::take_share_of_hedges;
 use super::seeds::{hold, test_seeds};
 use super::shedding::{IN_TIME, ask_to};
 use super::world::{World, machine_at};
@@ -148,6 +149,36 @@ async fn work_that_only_a_laggard_can_do_fails_once_its_shards_have_gone() {
     let asked = async { (ask_to(node, "ada", Job::ScanKept(50)).await, began.elapsed()) };
     let ((outcome, took), _) = tokio::join!(asked, PROGRAMS.send(&world, 10, None));
     assert!(matches!(outcome, Err(Error::Task { .. })) && took < Duration::from_secs(10), "{outcome:?} in {took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_cluster_waits_for_holders_that_are_held_up_for_a_moment() {
+    let world = start().await;
+    let hold_ups = async {
+        loop {
+            let _core = take_core(&world.any_node().to_string());
+            world.pass_time(0..400).await;
+        }
+    };
+    take_share_of_hedges();
+    let Traffic { people, programs, .. } = tokio::select! {
+        biased;
+        traffic = Traffic::send(&world, 20) => traffic,
+        () = hold_ups => unreachable!(),
+    };
+    let hedged = take_share_of_hedges();
+    println!("hedged: {hedged:.4} of the requests");
+    assert!(hedged < 0.002);
+    assert!(share_within(&people, IN_TIME) == 1.0 && share_within(&programs, SECOND) == 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_cluster_does_not_wait_for_a_holder_that_is_held_up() {
+    let world = start().await;
+    sleep(Duration::from_secs(30)).await;
+    let _core = take_core("7");
+    let wait = ask_to(world.serving(0).unwrap(), "programs", Job::Scan(1)).await.unwrap();
+    assert!(wait < PROGRAM_IN_TIME, "{wait:?}");
 }
 
 /// With the shares of the people and of the programs that are refused.
