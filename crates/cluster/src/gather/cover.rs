@@ -214,12 +214,17 @@ impl Gather<'_> {
     /// When the requests that are still out lag, if the others have taken this long.
     fn lags_after(&self, elapsed: Duration, are_last: bool) -> Duration {
         let usual = self.asks.lags_after(elapsed);
-        let is_busy = self.peers.desk.load() >= BUSY_FROM_LOAD;
+        let is_busy = self.peers.desk.load() >= crate::knob("BUSY", BUSY_FROM_LOAD);
+        let floor = BUSY_LAG_FLOOR.mul_f64(crate::knob("FLOOR", 700.0) / 700.0);
         match &self.turn {
-            Some((turn, _)) if is_busy => (usual * 2).max(BUSY_LAG_FLOOR + turn.price),
+            Some((turn, _)) if is_busy => (usual * 2).max(floor + turn.price),
             // Fills and the stages of refreshes are not booked, and wait behind all that is.
             None if is_busy && !self.is_light => (usual * 2).max(BUSY_LAG_FLOOR),
-            Some((turn, _)) if turn.class != Class::Light => (usual * 2).max(BOOKED_LAG_FLOOR + turn.price),
+            Some((turn, _))
+                if turn.class != Class::Light || (crate::knob("BUSY", 0.0) > 50.0 && !turn.crowded_for.is_zero()) =>
+            {
+                (usual * 2).max(BOOKED_LAG_FLOOR + turn.price)
+            }
             // A host has paused them, and with time to spare a repeat costs next to nothing.
             Some(_) if are_last && !self.asks.gathers() => elapsed * 5 / 4 + LAG_FLOOR / 5,
             _ => usual,
@@ -313,6 +318,9 @@ impl Gather<'_> {
                 if self.turn.is_none() {
                     return std::future::pending().await;
                 }
+                sleep(BOOKED_LAG_FLOOR / 4).await;
+            }
+            while crate::knob("OWNLINE", 0.0) > 0.0 && self.peers.desk.has_line() {
                 sleep(BOOKED_LAG_FLOOR / 4).await;
             }
             let hedged = History {

@@ -228,3 +228,30 @@ async fn after_the_loss_of_a_rack_programs_are_refused_before_people_who_wait_un
     assert!(late < people.len() / 6 && longest(&people) < BURST);
     assert!(prompt > 0.75);
 }
+
+#[tokio::test(start_paused = true)]
+async fn survey_starved() {
+    let rounds = starve_holders(&*start_from(setting("SEED", 0), 40).await, 20).await;
+    for it in &rounds {
+        println!(
+            "SURVEY starved {:.2} {:.2} {:.3} {:.3}",
+            longest(&it.people).as_secs_f64(),
+            longest(&it.programs).as_secs_f64(),
+            share_within(&it.after(10 * SECOND).programs, PROGRAM_IN_TIME),
+            share_within(&it.programs, SECOND)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn survey_rack() {
+    let (all, refused) = lose_a_rack(&*start_from(setting("SEED", 0), 40).await).await;
+    println!(
+        "SURVEY rack {:.2} {:.2} {:.3} {:.3} {:.3}",
+        longest(&all.people).as_secs_f64(),
+        longest(&all.programs).as_secs_f64(),
+        share_within(&all.programs, SECOND),
+        refused[0],
+        refused[1]
+    );
+}
