@@ -97,11 +97,3 @@ pub use transport::address::{PEER_PORTS, listen};
 pub use transport::credentials::{has_credentials, make_credentials};
 pub use transport::latency::LatencyClass;
 pub use transport::message::{Health, Incomplete};
-
-#[allow(missing_docs)]
-pub(crate) fn knob(name: &'static str, default: f64) -> f64 {
-    static ALL: std::sync::LazyLock<std::collections::BTreeMap<String, f64>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect()
-    });
-    ALL.get(name).copied().unwrap_or(default)
-}

@@ -81,10 +81,6 @@ impl Desk {
         self.ledger.lock().load(Instant::now())
     }
 
-    pub fn has_line(&self) -> bool {
-        self.ledger.lock().has_standing_line(Instant::now())
-    }
-
     /// Keeps repair to its share while scans stand in line. No priority can, since the work is the network's.
     pub async fn pace_repair(&self) {
         let now = Instant::now();

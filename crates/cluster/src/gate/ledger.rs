@@ -207,14 +207,7 @@ impl Ledger {
         self.progress(elapsed_s * speed);
         for tier in 0..TIERS {
             if self.passed_s[tier] > 0.0 {
-                let share = PASSING_SHARE.min(match crate::knob("MODE", 0.0) as u8 {
-                    0 => self.sure_share(tier, now).max(self.left_for(tier, now)),
-                    1 => self.left_for(tier, now),
-                    2 if self.makes_late(tier, now) => self.left_for(tier + 1, now),
-                    3 if self.makes_late(tier, now) => self.left_for(tier, now),
-                    4 if self.makes_late(tier, now) => 0.0,
-                    _ => 1.0,
-                });
+                let share = PASSING_SHARE.min(self.sure_share(tier, now).max(self.left_for(tier, now)));
                 self.passed_s[tier] = (self.passed_s[tier] - elapsed_s * share * speed).max(0.0);
             }
         }
@@ -231,12 +224,8 @@ impl Ledger {
         self.demand.note_crowded(&bid.user, if is_full { CROWDED_FOR } else { bid.crowded_for }, now);
         let turn = self.offer(bid, tier, now);
         if self.is_late_for_later_tiers(&turn, bid.patience, tier, now) {
-            if crate::knob("LATE", 3.0) as u8 & 1 > 0 {
-                self.crowded_out[tier] = Some(now);
-            }
-            if crate::knob("LATE", 3.0) as u8 & 2 > 0 {
-                self.demand.note_crowded(&bid.user, CROWDED_FOR, now);
-            }
+            self.crowded_out[tier] = Some(now);
+            self.demand.note_crowded(&bid.user, CROWDED_FOR, now);
         }
         // To refuse a statement that has done more than light work would waste that.
         let has_begun = bid.admitted.is_some_and(|earlier| earlier > LIGHT_MAX || turn.price <= LIGHT_MAX);
@@ -249,7 +238,7 @@ impl Ledger {
             Some(Ruling::Refused { .. }) => {
                 self.demand.count(&bid.user, turn.price.as_secs_f64(), turn.is_first, now).refusals.add(1.0, now);
                 self.refused[tier] = Some(now);
-                if (is_full || crate::knob("ANY", 0.0) > 0.0) && turn.class != Class::Long {
+                if is_full && turn.class != Class::Long {
                     self.crowded_out[tier] = Some(now);
                 }
                 if is_full && tier > 0 && tier == self.demand.greediest {
@@ -300,12 +289,7 @@ impl Ledger {
             crowded_for: self.demand.crowded_for(&bid.user, now),
             price,
             class,
-            due_in: self.due_in(bid, price, tier, now)
-                - if class == Class::Light && crate::knob("PRICE", 0.0) > 0.0 {
-                    self.demand.later_by(&bid.user)
-                } else {
-                    Duration::ZERO
-                },
+            due_in: self.due_in(bid, price, tier, now),
         }
     }
 
@@ -340,32 +324,18 @@ impl Ledger {
     fn wait_allowed_s(&self, turn: &Turn, tier: usize, patience: Duration, now: Instant) -> f64 {
         let (patience_s, takes_s) = (patience.as_secs_f64(), turn.price.as_secs_f64() / self.speed(now));
         let ends_by = match tier {
-            _ if turn.crowded_for.is_zero()
-                && !(crate::knob("NOBURST", 0.0) > 0.0 && self.left_for(tier, now) < 0.9) =>
-            {
-                crate::knob("BURST", REMEMBERED_S)
-            }
+            _ if turn.crowded_for.is_zero() => REMEMBERED_S,
             1.. if tier == self.demand.greediest => GREEDY_ENDS_BY,
             _ => MODEST_ENDS_BY,
         };
         // While it waits, those of lower tiers come and go first, and so does the light work of others.
-        let passing = (tier + 1 - crate::knob("OWNPASS", 0.0) as usize..TIERS)
-            .map(|other| self.passing[other].get(now))
-            .sum::<f64>()
-            / self.speed(now);
+        let passing = (tier + 1..TIERS).map(|other| self.passing[other].get(now)).sum::<f64>() / self.speed(now);
         let left =
             if turn.class == Class::Light { 1.0 } else { (self.left_for(tier, now) - passing.min(0.5)).max(0.0) };
         (patience_s * ends_by - takes_s).max(patience_s * WAIT_ALLOWED_MIN) * left
     }
 
     fn may_pass(&self, tier: usize, now: Instant) -> bool {
-        self.passed_s[tier] < PASSING_SAVED_S * self.speed(now).min(1.0)
-            && (matches!(crate::knob("MODE", 0.0) as u8, 2 | 4)
-                || self.sure_share(tier, now) > 0.0
-                || !self.makes_late(tier, now))
-    }
-
-    fn makes_late(&self, tier: usize, now: Instant) -> bool {
         let (speed, mut ahead_s) = (self.speed(now), 0.0);
         let mut is_late = |booking: &Booking| {
             ahead_s += booking.left_s();
@@ -373,7 +343,8 @@ impl Ledger {
             booking.tier < tier && booking.is_measured && takes_s > PASSED_ENDS_BY_S.max(2.0 * booking.price_s / speed)
         };
         let mut scans = self.line.iter().filter(|it| it.class == Class::Scan);
-        scans.any(&mut is_late)
+        self.passed_s[tier] < PASSING_SAVED_S * speed.min(1.0)
+            && (self.sure_share(tier, now) > 0.0 || !scans.any(&mut is_late))
     }
 
     /// It counts from the statement's beginning, so all its gathers share one deadline.

@@ -30,10 +30,6 @@ const LAG_FLOOR: Duration = Duration::from_millis(25);
 const LAST_ONE_IN: usize = 8;
 /// Booked work may stand in lines, and only its first holder may have a circuit for it. So it has twice the usual time, and at least this and its price.
 const BOOKED_LAG_FLOOR: Duration = Duration::from_millis(200);
-/// From this booked load on, every holder has a line now and then. One that is behind is most likely serving its line, and a stand-in
-/// would take several times as long, without circuits or open terms. So a request lags only once it has been out for so long and its price.
-const BUSY_FROM_LOAD: f64 = 0.1;
-const BUSY_LAG_FLOOR: Duration = Duration::from_millis(700);
 /// A request in another's place has at least so long before it lags too, since its node may have to open its terms first.
 const REPEAT_LAG_FLOOR: Duration = Duration::from_millis(500);
 /// The `unreachable_timeout` of the other holders, once one has waited for all of the statement's.
@@ -214,15 +210,8 @@ impl Gather<'_> {
     /// When the requests that are still out lag, if the others have taken this long.
     fn lags_after(&self, elapsed: Duration, are_last: bool) -> Duration {
         let usual = self.asks.lags_after(elapsed);
-        let is_busy = self.peers.desk.load() >= crate::knob("BUSY", BUSY_FROM_LOAD);
-        let floor = BUSY_LAG_FLOOR.mul_f64(crate::knob("FLOOR", 700.0) / 700.0);
         match &self.turn {
-            Some((turn, _)) if is_busy => (usual * 2).max(floor + turn.price),
-            // Fills and the stages of refreshes are not booked, and wait behind all that is.
-            None if is_busy && !self.is_light => (usual * 2).max(BUSY_LAG_FLOOR),
-            Some((turn, _))
-                if turn.class != Class::Light || (crate::knob("BUSY", 0.0) > 50.0 && !turn.crowded_for.is_zero()) =>
-            {
+            Some((turn, _)) if turn.class != Class::Light || !turn.crowded_for.is_zero() => {
                 (usual * 2).max(BOOKED_LAG_FLOOR + turn.price)
             }
             // A host has paused them, and with time to spare a repeat costs next to nothing.
@@ -318,9 +307,6 @@ impl Gather<'_> {
                 if self.turn.is_none() {
                     return std::future::pending().await;
                 }
-                sleep(BOOKED_LAG_FLOOR / 4).await;
-            }
-            while crate::knob("OWNLINE", 0.0) > 0.0 && self.peers.desk.has_line() {
                 sleep(BOOKED_LAG_FLOOR / 4).await;
             }
             let hedged = History {

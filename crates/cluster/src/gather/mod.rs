@@ -16,8 +16,7 @@
 //! cannot reach what its task reads is followed by the other holders, whose links may be better.
 //!
 //! While an analyst waits, the same is done for a node that merely lags behind its siblings, but with *hedged*
-//! requests. A hedge is dear, since its node has no circuit for the shard. So on a busy cluster, where a holder that
-//! lags is mostly serving its line, only one that is far behind is hedged. A node runs only one hedge at a time.
+//! requests. A node runs only one of those at a time, so under overload, when many lag, they add next to nothing.
 //! Two nodes may be in trouble, so a request in another's place can lag too. Hedges and races come out of one budget
 //! (see `retry`), and a node is called unreachable only if nothing was heard of it for the whole timeout.
 //!

@@ -228,29 +228,3 @@ async fn the_gate_may_be_cut_off_pause_or_die() {
         assert!(in_time > 20 * 18 * 6 / 10 && longest(&flood) < 2 * IN_TIME, "{in_time}");
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn survey_mix() {
-    for a_second in [9, 11, 13, 18] {
-        let world = start(6).await;
-        let people = Stream { user: "people", lengths_ms: &[25, 40, 25, 20, 300, 40, 25, 200, 20, 30], a_second };
-        let programs = Stream { user: "programs", lengths_ms: &[6], a_second: 50 };
-        tokio::join!(people.send(&world, 10, None), programs.send(&world, 10, None));
-        let began = Instant::now();
-        let (people, programs) = tokio::join!(people.send(&world, 60, None), programs.send(&world, 60, None));
-        let mut seconds = [0; 80];
-        programs.iter().filter(|it| it.1.is_ok()).for_each(|it| seconds[(it.0 - began).as_secs() as usize] += 1);
-        let mut waits = Vec::from_iter(answered(&programs));
-        waits.sort();
-        let both = people.iter().filter(|it| it.1.is_err()).filter(|it| programs.iter().any(|p| p.1.is_ok() && p.0 > it.0 + Duration::from_millis(50) && p.0 < it.0 + Duration::from_millis(500))).count();
-        println!("SURVEY mix{a_second} {:.3} {:.2} {:.3} {:.3} {} {:.3} {both}", 1.0 - answered(&people).count() as f64 / people.len() as f64, longest(&people).as_secs_f64(),
-          answered(&people).filter(|it| *it > IN_TIME).count() as f64 / people.len() as f64,
-          waits.iter().filter(|it| it.as_secs() < 1).count() as f64 / programs.len() as f64, seconds[..58].iter().filter(|it| **it < 10).count(), waits.get(waits.len() * 9 / 10).map_or(0.0, Duration::as_secs_f64));
-        world.nodes().into_iter().for_each(|node| world.kill(node));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn survey_slower() {
-    println!("SURVEY slower {:.2}", turn_ten_times_slower(setting("SEED", 0)).await.as_secs_f64());
-}

@@ -11,9 +11,8 @@ use rand::SeedableRng;
 use tokio::time::{Instant, sleep};
 
 use super::client::{Job, Work, all_shards, listing};
-use super::cores::{BUILT, STARVED, take_core};
+use super::cores::{BUILT, STARVED};
 use super::gates::{Stream, Waits, answered, longest, setting};
-use super::overload::take_share_of_hedges;
 use super::seeds::{hold, test_seeds};
 use super::shedding::{IN_TIME, ask_to};
 use super::world::{World, machine_at};
@@ -151,36 +150,6 @@ async fn work_that_only_a_laggard_can_do_fails_once_its_shards_have_gone() {
     assert!(matches!(outcome, Err(Error::Task { .. })) && took < Duration::from_secs(10), "{outcome:?} in {took:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_busy_cluster_waits_for_holders_that_are_held_up_for_a_moment() {
-    let world = start().await;
-    let hold_ups = async {
-        loop {
-            let _core = take_core(&world.any_node().to_string());
-            world.pass_time(0..400).await;
-        }
-    };
-    take_share_of_hedges();
-    let Traffic { people, programs, .. } = tokio::select! {
-        biased;
-        traffic = Traffic::send(&world, 20) => traffic,
-        () = hold_ups => unreachable!(),
-    };
-    let hedged = take_share_of_hedges();
-    println!("hedged: {hedged:.4} of the requests");
-    assert!(hedged < 0.002);
-    assert!(share_within(&people, IN_TIME) == 1.0 && share_within(&programs, SECOND) == 1.0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_idle_cluster_does_not_wait_for_a_holder_that_is_held_up() {
-    let world = start().await;
-    sleep(Duration::from_secs(30)).await;
-    let _core = take_core("7");
-    let wait = ask_to(world.serving(0).unwrap(), "programs", Job::Scan(1)).await.unwrap();
-    assert!(wait < PROGRAM_IN_TIME, "{wait:?}");
-}
-
 /// With the shares of the people and of the programs that are refused.
 async fn lose_a_rack(world: &World) -> (Traffic, [f64; 2]) {
     world.machines.lock().iter_mut().for_each(|machine| machine.writes_take = Duration::from_secs(20));
@@ -227,31 +196,4 @@ async fn after_the_loss_of_a_rack_programs_are_refused_before_people_who_wait_un
     assert!(refused[0] < 0.05 && refused[0] <= refused[1]);
     assert!(late < people.len() / 6 && longest(&people) < BURST);
     assert!(prompt > 0.75);
-}
-
-#[tokio::test(start_paused = true)]
-async fn survey_starved() {
-    let rounds = starve_holders(&*start_from(setting("SEED", 0), 40).await, 20).await;
-    for it in &rounds {
-        println!(
-            "SURVEY starved {:.2} {:.2} {:.3} {:.3}",
-            longest(&it.people).as_secs_f64(),
-            longest(&it.programs).as_secs_f64(),
-            share_within(&it.after(10 * SECOND).programs, PROGRAM_IN_TIME),
-            share_within(&it.programs, SECOND)
-        );
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn survey_rack() {
-    let (all, refused) = lose_a_rack(&*start_from(setting("SEED", 0), 40).await).await;
-    println!(
-        "SURVEY rack {:.2} {:.2} {:.3} {:.3} {:.3}",
-        longest(&all.people).as_secs_f64(),
-        longest(&all.programs).as_secs_f64(),
-        share_within(&all.programs, SECOND),
-        refused[0],
-        refused[1]
-    );
 }

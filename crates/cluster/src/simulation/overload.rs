@@ -14,7 +14,7 @@ use super::client::{Job, Work, all_shards};
 use super::world::{World, machine_at};
 use crate::node::Node;
 use crate::transport::latency::PingTimeout;
-use crate::transport::message::{Request, Role};
+use crate::transport::message::Request;
 use crate::{LatencyClass, Place, Segment};
 
 thread_local! {
@@ -28,7 +28,6 @@ struct Calls {
     /// How often each was asked whether it has segments.
     questions: BTreeMap<usize, usize>,
     runs: usize,
-    hedges: usize,
 }
 
 pub fn note_call(from: usize, to: usize, request: &Request) {
@@ -36,14 +35,7 @@ pub fn note_call(from: usize, to: usize, request: &Request) {
         calls.links.extend((from == 0).then_some(to));
         *calls.questions.entry(to).or_default() += usize::from(matches!(request, Request::Holds { .. }));
         calls.runs += usize::from(matches!(request, Request::Run(_)));
-        calls.hedges += usize::from(matches!(request, Request::Run(run) if run.role == Role::Hedged));
     });
-}
-
-/// The share of hedges among the requests since the last call.
-pub fn take_share_of_hedges() -> f64 {
-    let Calls { runs, hedges, .. } = CALLS.take();
-    hedges as f64 / runs as f64
 }
 
 async fn start(nodes: usize) -> (Arc<World>, Arc<Node>) {
