@@ -10,9 +10,10 @@
 //! ```
 //!
 //! A masked term is found in its leaf by its values, so nothing here depends on how a leaf is laid out. Identical terms are all the same
-//! to a plan. A term that has only moved to another segment, as in a merge, is no change.
+//! to a plan. A term that has only moved to another segment, as in a merge, is no change. To find terms takes a pass over the leaf, so each
+//! backlog hands those that it has found on to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use algebra::{Edits, Plan, Source, build};
@@ -37,10 +38,20 @@ pub struct Drift {
 pub struct Backlog {
     /// By node, where that is known: how it differs without a scenario, if it does.
     nodes: Vec<Option<Option<Arc<Change>>>>,
+    /// By leaf.
+    gone: BTreeMap<NodeId, Gone>,
+    /// How many of those its leaves were searched for.
+    pub searched_for: u64,
     /// How many terms have gone or come.
     pub terms: u64,
     /// The rows that a scenario computes for its sake, at most.
     pub work: u64,
+}
+
+/// Rows of a leaf, flat, and the number of each.
+struct Gone {
+    rows: Table,
+    numbers: Vec<u32>,
 }
 
 /// Which terms of a source a circuit has to be given.
@@ -75,7 +86,14 @@ impl Circuit {
     }
 
     /// Takes in the drifts of the sources that it does not [need](Circuit::need) as they are now. None if it cannot.
-    pub fn follow(&self, drifts: &BTreeMap<Source, Drift>, leaves: &Inputs, limits: Limits) -> Result<Option<Backlog>> {
+    /// The `earlier` backlog is any of its own, or an empty one.
+    pub fn follow(
+        &self,
+        earlier: &Backlog,
+        drifts: &BTreeMap<Source, Drift>,
+        leaves: &Inputs,
+        limits: Limits,
+    ) -> Result<Option<Backlog>> {
         if drifts.keys().any(|source| self.scans_past_its_leaves(source)) {
             return Ok(None);
         }
@@ -83,7 +101,7 @@ impl Circuit {
         let mut backlog = Backlog::default();
         for (id, node) in self.nodes.iter().enumerate() {
             let drift = drifts.iter().find(|(source, _)| is_leaf_of(node, source));
-            let change = drift.map(|(source, drift)| change_of(id, source, drift, &mut scene())).transpose()?;
+            let change = drift.map(|drift| backlog.change_of(id, drift, earlier, &mut scene())).transpose()?;
             let change = change.filter(|change| change.count() > 0);
             backlog.terms += change.as_ref().map_or(0, |change| change.count() as u64);
             backlog.nodes.push(matches!(node.kind, Kind::Terms).then(|| change.map(Arc::new)));
@@ -138,46 +156,77 @@ impl Circuit {
 impl Backlog {
     /// About the most memory that it may come to hold.
     pub fn size_bytes(&self) -> usize {
-        self.nodes.iter().flatten().flatten().map(|change| change.size_bytes()).sum()
+        let changes = self.nodes.iter().flatten().flatten().map(|change| change.size_bytes());
+        changes.chain(self.gone.values().map(|gone| gone.rows.size_bytes() + size_of_val(&gone.numbers[..]))).sum()
+    }
+
+    /// What a drift of a source does to one of its leaves.
+    fn change_of(
+        &mut self,
+        id: NodeId,
+        (source, drift): (&Source, &Drift),
+        earlier: &Backlog,
+        scene: &mut Scene,
+    ) -> Result<Change> {
+        let node = &scene.nodes[id];
+        let columns: Columns = node.columns.iter().copied().collect();
+        let mut rows =
+            |parts: &[Part]| scene.run(node.plan.clone(), View::Before, [(source.clone(), parts.to_vec())].into());
+        let (removed, added) = (rows(&drift.removed)?, rows(&drift.added)?);
+        let (gone, new) = unmatched(&removed, &added, &columns);
+        let mut change = Change::none(node.table.as_ref().unwrap_or(&Table::new(node.end())));
+        change.tail = flat(&added, &new, &columns);
+        if gone.is_empty() {
+            return Ok(change);
+        }
+        let (mut wanted, mut found) = (flat(&removed, &gone, &columns), vec![]);
+        if let Some(known) = earlier.gone.get(&id) {
+            found.push(known.claim(&mut wanted, &columns));
+        }
+        if wanted.rows > 0 {
+            self.searched_for += wanted.rows as u64;
+            let taken = found.iter().flat_map(|gone| &gone.numbers).copied().collect();
+            found.push(Gone::like(id, &wanted, &taken, scene)?.claim(&mut wanted, &columns));
+        }
+        if wanted.rows > 0 {
+            return Err(Error::internal("a circuit lacks a term that it was built from"));
+        }
+        let numbers = Vec::from_iter(found.iter().flat_map(|gone| &gone.numbers).copied());
+        change.gone.clone_from(&numbers);
+        change.gone.sort_unstable();
+        let rows = Table::concat(found.into_iter().map(|gone| gone.rows).collect(), &columns);
+        self.gone.insert(id, Gone { rows, numbers });
+        Ok(change)
     }
 }
 
-/// What a drift of this source does to one of its leaves.
-fn change_of(id: NodeId, source: &Source, drift: &Drift, scene: &mut Scene) -> Result<Change> {
-    let node = &scene.nodes[id];
-    let columns: Columns = node.columns.iter().copied().collect();
-    let mut rows =
-        |parts: &[Part]| scene.run(node.plan.clone(), View::Before, [(source.clone(), parts.to_vec())].into());
-    let (removed, added) = (rows(&drift.removed)?, rows(&drift.added)?);
-    // Flat, since a few rows would otherwise hold on to their segment's dimensions.
-    let some = |table: &Table, rows: &[u32]| {
-        Table::flat(rows.len(), columns.iter().map(|column| (*column, table.vector_at(*column, rows))))
-    };
-    let (gone, new) = unmatched(&removed, &added, &columns);
-    let mut change = Change::none(node.table.as_ref().unwrap_or(&Table::new(node.end())));
-    change.tail = some(&added, &new);
-    if !gone.is_empty() {
-        change.gone = numbers_of(id, &some(&removed, &gone), scene)?;
+impl Gone {
+    /// Rows of a leaf that are not `taken`, among which are all that are identical to one of these.
+    fn like(id: NodeId, rows: &Table, taken: &BTreeSet<u32>, scene: &mut Scene) -> Result<Gone> {
+        let node = &scene.nodes[id];
+        let is_listable = |column: &&Column| !column.ty.has_synonyms() && column.ty != Type::Bool;
+        let tests = node.columns.iter().filter(is_listable).map(|column| is_among(*column, rows));
+        let alike = scan(source_of(id), node.columns.iter().copied().chain([node.number])).filter(tests.collect());
+        let alike = scene.run(alike, View::Before, Inputs::new())?;
+        let numbers = alike.numbers(node.number);
+        let (places, numbers): (Vec<u32>, _) =
+            (0..).zip(numbers.iter().copied()).filter(|(_, number)| !taken.contains(number)).unzip();
+        Ok(Gone { rows: alike.take(&places), numbers })
     }
-    Ok(change)
+
+    /// As many of its rows as have an identical one among the `wanted`, which is then wanted no more.
+    fn claim(&self, wanted: &mut Table, columns: &Columns) -> Gone {
+        let (others, missing) = unmatched(&self.rows, wanted, columns);
+        *wanted = flat(wanted, &missing, columns);
+        let places = Vec::from_iter((0..self.rows.rows as u32).filter(|place| others.binary_search(place).is_err()));
+        let numbers = places.iter().map(|place| self.numbers[*place as usize]).collect();
+        Gone { rows: flat(&self.rows, &places, columns), numbers }
+    }
 }
 
-/// Those of as many of a leaf's rows, identical to these. They ascend.
-fn numbers_of(id: NodeId, rows: &Table, scene: &mut Scene) -> Result<Vec<u32>> {
-    let node = &scene.nodes[id];
-    let is_listable = |column: &&Column| !column.ty.has_synonyms() && column.ty != Type::Bool;
-    let tests = node.columns.iter().filter(is_listable).map(|column| is_among(*column, rows));
-    let alike = scan(source_of(id), node.columns.iter().copied().chain([node.number])).filter(tests.collect());
-    let alike = scene.run(alike, View::Before, Inputs::new())?;
-    let (others, missing) = unmatched(&alike, rows, &node.columns.iter().copied().collect());
-    if !missing.is_empty() {
-        return Err(Error::internal("a circuit lacks a term that it was built from"));
-    }
-    let numbers = alike.numbers(node.number);
-    let places = (0..alike.rows as u32).filter(|place| others.binary_search(place).is_err());
-    let mut numbers = Vec::from_iter(places.map(|place| numbers[place as usize]));
-    numbers.sort_unstable();
-    Ok(numbers)
+/// A few rows would otherwise hold on to their segment's dimensions.
+fn flat(table: &Table, rows: &[u32], columns: &Columns) -> Table {
+    Table::flat(rows.len(), columns.iter().map(|column| (*column, table.vector_at(*column, rows))))
 }
 
 /// True where a column has one of the values that it has in these rows.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use algebra::{Edits, Source, Thresholds};
-use circuit::{Circuit, Drift, Need};
+use circuit::{Backlog, Circuit, Drift, Need};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
 use term_executor::{Inputs, Layout, Mask, Part, RowNumbers, Terms};
@@ -63,7 +63,15 @@ fn check(seed: u64) {
     }
     let in_memory = Source::Terms(3);
     given.insert(in_memory.clone(), now[&in_memory].clone());
-    let backlog = circuit.follow(&drifts, &given, limits).unwrap().expect("each scan has a leaf");
+    let follow = |earlier: &Backlog, drifts: &BTreeMap<Source, Drift>| {
+        circuit.follow(earlier, drifts, &given, limits).unwrap().expect("each scan has a leaf")
+    };
+    // Another version has lost other terms, and some of the same.
+    let mut rng = StdRng::seed_from_u64(!seed);
+    let other_drift = |source: &Source| (source.clone(), refreshed(&built_from[source], &others[source], &mut rng).1);
+    let earlier = follow(&Backlog::default(), &drifts.keys().map(other_drift).collect());
+    let backlog = follow(&earlier, &drifts);
+    assert_eq!(follow(&backlog, &drifts).searched_for, 0, "seed {seed}");
     let afresh = Circuit::build(&open, &PARAMETERS, &now, limits);
 
     for turn in 0..SCENARIOS {

@@ -38,7 +38,7 @@ const REMINDS_EVERY_ONE_IN: u64 = 8;
 
 pub(super) struct Ready {
     base: Arc<Base>,
-    backlog: Backlog,
+    backlog: Arc<Backlog>,
 }
 
 /// A circuit, and the committed terms that it was built from.
@@ -105,7 +105,7 @@ impl Ready {
                 .insert(source.clone(), Leaf { need: circuit.need(source), place, relation: relation.clone(), files });
         }
         let base = Base { circuit, leaves, terms, bytes, built_at: Instant::now(), paid: 0.into() };
-        Ok(Ready { base: Arc::new(base), backlog: Backlog::default() })
+        Ok(Ready { base: Arc::new(base), backlog: Arc::default() })
     }
 
     /// The same circuit for the step's version, unless that has drifted too far. It must share a segment, which none does after a purge.
@@ -145,8 +145,11 @@ impl Ready {
         }
         let (base, leaves, limits) =
             (self.base.clone(), self.leaves(step, shards, Inputs::new()).await?, step.circuit_limits());
-        let following =
-            move || Ok(base.circuit.follow(&drifts, &leaves, limits)?.map(|backlog| Ready { base, backlog }));
+        let earlier = self.backlog.clone();
+        let following = move || {
+            let backlog = base.circuit.follow(&earlier, &drifts, &leaves, limits)?;
+            Ok(backlog.map(|backlog| Ready { base, backlog: Arc::new(backlog) }))
+        };
         step.compute(shards, permit, following).await
     }
 
