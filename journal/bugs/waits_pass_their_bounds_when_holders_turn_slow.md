@@ -28,7 +28,7 @@ The worst waits are now 2.98 s for a person beside the slowest holder (seed 4), 
 
 **Cause.** Not isolated. [The journal](../lagging-holders.md#left) has suspects. That a loss passes for a burst at first is not all of it, since the long waits also come later.
 
-**Fix.** None. [Earlier mends](../lagging-holders.md) shortened these waits.
+**Fix.** None. [Earlier mends](../lagging-holders.md) shortened these waits. [Five other rules](../order-under-load.md) each moved misses from seed to seed, and that page has a likely cause of the programs' waits.
 
 **Test.** In `cluster/src/simulation`, for each seed: `a_cluster_that_turns_ten_times_slower_soon…` in `gates.rs`, and `nobody_waits_for_a_holder…` and `after_the_loss_of_a_rack…nobody_waits_long` in `laggards.rs`.
 Each is expected to miss just the bounds that it names, and so holds the others. Beside each, a test with wider bounds must pass at seed 0.
