@@ -22,6 +22,10 @@ That deleted the subquery which spelt out a `*` for a stored scenario. A plain `
 The plan was to delete `is_used` and the searches for words altogether. They stay, but for a stored text they no longer decide what is seen. They decide only that a lost column which the text names is an error at once.
 To leave that to the plan too needs each column's type in the record, since `lost + 1` cannot be bound without one, and old records have none.
 
+A second look found a way round the types: the binder can refuse a column where it is named (`Shown::if_named`). But the flags decide one more thing. After `DROP levy; RENAME next_levy TO levy` and a refresh, a scenario's `levy` goes along with the capture,
+and its `next_levy` leads to the same column by its id. Either alone is right, and both together are an error. The flags tell which one gets the column. Without them the binder would have to know of pairs of names, in `SET` lists too.
+A wrong flag can only refuse, so they stay, with `columns_written` and `has_star`.
+
 ## Former names in what is typed
 
 At first today's name was only the default, and the former one was kept where a search for words found it. [An alias](bugs/alias_gives_a_typed_whole_row_a_columns_former_name.md) fooled that.
@@ -45,5 +49,8 @@ So the mark is in the text: an alias, which survives printing. The binder report
 
 Two things followed. A schedule compares a capture with today's views, and would have stopped at each `ADD COLUMN`; those rows are now narrowed for the comparison.
 And `relaxed_sql` must run on PostgreSQL, so there the subquery gives the row as one more column of JSON, and each `*` is spelt out.
+
+Two rare forms are refused where PostgreSQL answers. A view that takes a whole row after `GROUP BY` a primary key and all other columns fails once a column is added, since a key decides no column here.
+And `WHY NOT` cannot write its SQL for a view whose whole row has lost a column by `CASCADE`.
 
 A capture that 0.6 made over such a view after its table was altered has the old keys, as 0.6's manual said. Its text cannot be told from one that a purge has narrowed, so it is not put in doubt.
