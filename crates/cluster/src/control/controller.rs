@@ -249,6 +249,7 @@ impl Controller<'_> {
         } else {
             self.level_work(&mut map);
         }
+        map.spread_stand_ins();
         self.strike_off(view, &mut map, &mut change);
         if map != *view.map {
             let [old, new] = [&view.map, &map].map(|map| with_checksum(record::MAP, &encode(map)));

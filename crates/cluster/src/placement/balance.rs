@@ -5,9 +5,12 @@
 //! or take one, and likewise second and third. Ties are broken by a hash, so that the shards of one node
 //! have their other copies all over the group, and its loss burdens no one in particular. All that holds as far as
 //! `zones` allow.
+//!
+//! A new holder declines work until repair has brought it the shard, and whoever stands in for it builds no circuits. So a lost
+//! first holder's place goes to a node that has a copy, and the new copy gets the rank which that node leaves.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::zones::Spread;
 use super::{COPIES, GroupId, Liveness, Map, Member};
@@ -76,7 +79,14 @@ impl Map {
                         slots[rank].filter(|&node| spread.allows(node, slots[..rank].iter().flatten().copied()));
                 }
             }
-            (0..ranks).for_each(|rank| fill_rank(&mut slots, rank, nodes, &spread));
+            let before = slots.clone();
+            for slots in slots.iter_mut().filter(|slots| slots[0].is_none()) {
+                let heir = (1..COPIES).filter_map(|rank| Some((!self.members[&slots[rank]?].is_up(), rank))).min();
+                slots.swap(0, heir.map_or(0, |(_, rank)| rank));
+            }
+            fill_rank(&mut slots, 0, nodes, &spread);
+            level_first_rank(&mut slots, &before, nodes);
+            (1..ranks).for_each(|rank| fill_rank(&mut slots, rank, nodes, &spread));
             (0..ranks).for_each(|rank| level_rank(&mut slots, rank, nodes, &spread));
             for (shard, slots) in shards.into_iter().zip(slots) {
                 self.set_holders(shard as Shard, slots[..ranks].iter().flatten().copied().collect());
@@ -175,6 +185,39 @@ fn fill_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId], spread: &Spread
     }
 }
 
+/// Levels the first rank as far as that moves no data: along a chain of nodes, each hands one shard to another of its holders.
+/// A node that gives up a shard which it led `before` must build its circuits again, so the chain has as few of those as can be.
+fn level_first_rank(slots: &mut [Slots], before: &[Slots], nodes: &[NodeId]) {
+    while let Some(chain) = cheapest_chain(slots, before, nodes) {
+        chain.into_iter().for_each(|(shard, rank)| slots[shard].swap(0, rank));
+    }
+}
+
+/// The shards, each with its taker's rank, whose hand-overs take one from a node and give one to a node that leads two fewer.
+fn cheapest_chain(slots: &[Slots], before: &[Slots], nodes: &[NodeId]) -> Option<Vec<(usize, usize)>> {
+    let loads = loads(slots, 0, nodes);
+    let from = |heavy: NodeId| {
+        let (mut open, mut reached) = (BTreeSet::from([(0, 0, heavy, vec![])]), BTreeSet::new());
+        while let Some((rebuilt, _, node, chain)) = open.pop_first() {
+            if loads[&node] + 1 < loads[&heavy] {
+                return Some(chain);
+            }
+            let is_new = reached.insert(node);
+            for shard in (0..slots.len()).filter(|&shard| is_new && slots[shard][0] == Some(node)) {
+                let rebuilt = rebuilt + usize::from(before[shard][0] == Some(node));
+                let takers =
+                    (1..COPIES).filter_map(|rank| Some((slots[shard][rank]?, [&chain[..], &[(shard, rank)]].concat())));
+                open.extend(takers.map(|(taker, chain)| (rebuilt, chain.len(), taker, chain)));
+            }
+        }
+        None
+    };
+    let mut heaviest_first = nodes.to_vec();
+    heaviest_first.sort_by_key(|node| Reverse(loads[node]));
+    let least = loads.values().min()?;
+    heaviest_first.into_iter().take_while(|node| loads[node] > least + 1).find_map(from)
+}
+
 /// Moves slots of a rank from heavy nodes to light ones. A light node that holds the shard at a later
 /// rank trades places, which moves no data. Every move lowers the sum of the squared loads, so it ends.
 fn level_rank(slots: &mut [Slots], rank: usize, nodes: &[NodeId], spread: &Spread) {
@@ -205,8 +248,6 @@ fn scatter(shard: usize, node: NodeId) -> u64 {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::collections::BTreeSet;
-
     use proptest::prelude::*;
 
     use super::*;
@@ -242,6 +283,20 @@ pub(super) mod tests {
             map.balance();
             let moved = copies(&map).difference(&before).count();
             assert!(moved <= 16, "{moved} copies moved among {nodes} nodes");
+        }
+    }
+
+    #[test]
+    fn a_lost_nodes_shards_go_to_as_many_that_have_them() {
+        for nodes in [5, 12, 24, 200] {
+            let founded = founded(nodes);
+            for lost in 0..nodes.min(24) as NodeId {
+                let (mut map, before) = (founded.clone(), copies(&founded));
+                map.members.get_mut(&lost).unwrap().liveness = Liveness::Lost;
+                map.balance();
+                assert!((0..).zip(&map.holders).all(|(shard, holders)| before.contains(&(shard, holders[0]))));
+                assert_eq!(map.leads().into_values().max(), Some(5), "node {lost} of {nodes}");
+            }
         }
     }
 

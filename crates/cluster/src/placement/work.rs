@@ -74,6 +74,25 @@ impl Map {
         gains.reduce(|best, next| if next.0 > best.0 { next } else { best }).map(|(_, shard)| shard)
     }
 
+    /// Has the shards of nodes that are down go to whichever of their other holders is asked for fewer.
+    pub fn spread_stand_ins(&mut self) {
+        let is_up = |node: &NodeId| self.members[node].is_up();
+        let mut asked = BTreeMap::<NodeId, usize>::new();
+        self.holders
+            .iter()
+            .filter_map(|it| it.iter().find(|node| is_up(node)))
+            .for_each(|&node| *asked.entry(node).or_default() += 1);
+        for (shard, holders) in (0..).zip(&mut self.holders) {
+            let [first, second, third] = holders[..] else { continue };
+            let has_choice = !is_up(&first) && is_up(&second) && is_up(&third) && !self.handed_over.contains(&shard);
+            if has_choice && asked.get(&third).unwrap_or(&0) + 1 < asked[&second] {
+                asked.entry(second).and_modify(|shards| *shards -= 1);
+                *asked.entry(third).or_default() += 1;
+                holders.swap(1, 2);
+            }
+        }
+    }
+
     /// Hands over all of a node's shards whose second holder may take them. Tells how many.
     pub fn relieve(&mut self, node: NodeId, may_take: impl Fn(NodeId) -> bool) -> usize {
         let moves =

@@ -289,6 +289,29 @@ mod tests {
     }
 
     #[test]
+    fn a_racks_work_stays_with_nodes_that_have_its_shards() {
+        for sizes in [vec![3; 8], vec![25; 8], vec![40; 25]] {
+            let whole = zoned(&sizes);
+            let asked = |map: &Map| {
+                let first = |holders: &Vec<NodeId>| *holders.iter().find(|node| map.members[node].is_up()).unwrap();
+                Vec::from_iter(map.holders.iter().map(first))
+            };
+            let most = |asked: &[NodeId]| asked.iter().map(|node| asked.iter().filter(|it| *it == node).count()).max();
+            let mut map = whole.clone();
+            map.members.values_mut().take(sizes[0]).for_each(|it| it.liveness = Liveness::Down);
+            map.spread_stand_ins();
+            let while_down = asked(&map);
+            set_first_zone(&mut map, Liveness::Lost);
+            let (before, after) = (copies(&whole), asked(&map));
+            let without_data =
+                after.iter().enumerate().filter(|(shard, node)| !before.contains(&(*shard, **node))).count();
+            let moved_again = while_down.iter().zip(&after).filter(|(a, b)| a != b).count();
+            assert!(most(&while_down) <= Some(6) && most(&after) == Some(5), "{sizes:?}");
+            assert!(without_data == 0 && moved_again <= sizes[0], "{without_data}, {moved_again}: {sizes:?}");
+        }
+    }
+
+    #[test]
     fn three_copies_in_one_zone_are_enough_only_while_no_other_is_up() {
         let mut map = zoned(&[3, 3, 3]);
         assert!(map.are_enough(0, &[0, 1, 3]) && !map.are_enough(0, &[0, 3]) && !map.are_enough(0, &[0, 1, 2]));
