@@ -133,6 +133,9 @@ impl Planner<'_> {
         if shared.is_none()
             && let Some(key) = self.key_to_shuffle_by(join, &left, &right)
         {
+            if let Some(joined) = self.with_partners_only(join, &left, &right, &key)? {
+                return Ok(joined);
+            }
             let (a, b);
             (left, a) = self.spread_by(left, &key.left, &needs);
             (right, b) = self.spread_by(right, &key.right, &needs);
@@ -188,6 +191,31 @@ impl Planner<'_> {
         let nodes = if self.is_open { 1.0 } else { self.nodes }.min(SHARING_NODES_MAX).min(spread(best));
         let is_cheaper = nodes > 1.0 && moved(best) as f64 / nodes * COPIES_A_SHUFFLED_ROW < copied;
         (copied > self.gather_rows_max / if is_cheaper { COPIED_ONE_IN } else { 1.0 }).then(|| best.clone())
+    }
+
+    /// A semijoin reduction, for a side that would be shuffled though it has few values of the key: those values are gathered, and only
+    /// the other side's rows that have one are copied. That reads the side twice, where a shuffle would send and store every row of it.
+    fn with_partners_only(&mut self, join: Join, left: &Part, right: &Part, key: &JoinKey) -> Result<Option<Part>> {
+        let (Some(column), Some(_)) = (same_value_as(&key.left), same_value_as(&key.right)) else { return Ok(None) };
+        let (ours, theirs) = (Estimate::of(join.left, self.sources), Estimate::of(join.right, self.sources));
+        if join.kind == JoinKind::Inner && theirs.rows > ours.rows {
+            let key = JoinKey { left: key.right.clone(), right: key.left.clone(), ..*key };
+            return self.with_partners_only(join.mirrored(JoinKind::Inner), right, left, &key);
+        }
+        let values = ours.distinct(&key.left);
+        let partners = theirs.rows * (values / theirs.distinct(&key.right)).min(1.0);
+        let pays = left.key(&key.left).is_none()
+            && values.max(partners) <= self.gather_rows_max / COPIED_ONE_IN
+            && (values + partners) * SHARING_NODES_MAX <= ours.rows;
+        let is_sound = join.kind != JoinKind::Full && left.may_be_copied() && copies_agree(&left.plan, join.on);
+        if self.is_open || !pays || !is_sound {
+            return Ok(None);
+        }
+        let values = self.gather_distinct(left.clone(), &[column].into());
+        let function = if key.nulls_equal { Function::Same } else { Function::Equal };
+        let has_value = Expr::call(function, vec![key.right.clone(), key.left.clone()])?;
+        let partners = right.clone().map(|right| right.join(JoinKind::Semi, values.plan, vec![has_value]));
+        Ok(Some(join.local(left.clone(), self.broadcast(join, partners))))
     }
 
     /// The part with this value as a key, shuffled unless it is one already.

@@ -15,6 +15,19 @@ use table_executor::Options;
 const SHARDS: usize = 3;
 const SHARD_HASHES: u64 = u64::MAX / SHARDS as u64 + 1;
 
+/// The same sources as a planner would see them if they were huge, and some of their columns had few values all the same.
+fn with_many_rows(sources: &algebra::Sources, mut seed: u64) -> algebra::Sources {
+    let mut sources = sources.clone();
+    for statistics in sources.values_mut() {
+        statistics.rows *= 10_000_000;
+        for column in &mut statistics.columns {
+            seed = seed.rotate_right(1);
+            column.distinct = if seed.is_multiple_of(2) { column.distinct } else { statistics.rows };
+        }
+    }
+    sources
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 0, ..Default::default() })]
 
@@ -47,7 +60,12 @@ proptest! {
         let plan = fill_in(case.plan.take());
         let plan = if seed.is_multiple_of(3) { plan } else { optimize(plan, &case.sources)? };
         let goal = if store { Goal::Store } else { Goal::Answer };
-        let staged = stage(plan.clone(), &case.sources, goal, if shuffle { 1 } else { u64::MAX }, 1, Thresholds::FULL)?;
+        let (sources, gather_rows_max) = match (shuffle, seed % 2) {
+            (false, _) => (case.sources.clone(), u64::MAX),
+            (true, 0) => (case.sources.clone(), 1),
+            (true, _) => (with_many_rows(&case.sources, seed), 1_000_000),
+        };
+        let staged = stage(plan.clone(), &sources, goal, gather_rows_max, 1, Thresholds::FULL)?;
         staged.stages.iter().for_each(|stage| is_well_formed(&stage.plan));
         prop_assert!(store || staged.distribution == Distribution::Replicated);
 
