@@ -4,7 +4,8 @@
 //! Two things keep them from filling a node's memory:
 //!
 //! - Many rows with a single reader are gathered in *waves* of a few shards, each when the last has been read. Their size is
-//!   a guess, so a plain query gathers the shards of one that does not fit again in smaller ones, down to a `portion` of one.
+//!   a guess. So they grow while they turn out small, and a plain query gathers the shards of one that does not fit again in
+//!   smaller ones, down to a `portion` of one.
 //! - Of a level that a capture merges, every node may have nearly every term, so a relay takes in a dozen times the level.
 //!   Those rows are *encoded* as segments, a tenth of their size, and are combined a batch at a time.
 
@@ -38,6 +39,8 @@ use crate::wired::Tally;
 const WAVE_ONE_IN: usize = 8;
 /// After a wave that did not fit, the others have one in this many of its shards.
 const SMALLER_WAVE_ONE_IN: usize = 4;
+/// A wave has at most so many times the shards of the one before it, since shards differ.
+const LARGER_WAVE_TIMES: usize = 8;
 /// For estimates: between a number and a short text.
 pub(crate) const VALUE_BYTES: usize = 12;
 
@@ -64,6 +67,8 @@ struct Left {
     /// How much of the first it has read, and how much of a shard the next wave may take. Both are within [`WHOLE`].
     read: u64,
     width: u64,
+    /// How many shards would fill a wave, by the last. Absent once a wave that went by this has not fitted.
+    filling: Option<usize>,
 }
 
 impl ShardTask {
@@ -101,8 +106,12 @@ impl ShardTask {
 
     fn waves(&self) -> usize {
         let bytes = (self.estimate_rows() as usize).saturating_mul(self.types().len() * VALUE_BYTES);
+        bytes.div_ceil(self.wave_bytes()).max(1)
+    }
+
+    fn wave_bytes(&self) -> usize {
         let Dataflow { node, thresholds, .. } = &self.step.dataflow;
-        bytes.div_ceil(thresholds.shrink(node.transit.limit_bytes() / WAVE_ONE_IN)).max(1)
+        thresholds.shrink(node.transit.limit_bytes() / WAVE_ONE_IN)
     }
 
     pub fn is_steady(&self) -> bool {
@@ -130,13 +139,19 @@ impl ShardTask {
         Ok(())
     }
 
-    /// Gathers the first of what is left, at most so many shards. Gives those rows, and what is left then.
-    async fn next_wave(self: Arc<Self>, mut left: Left, shards_max: usize) -> Result<(Held, Left)> {
+    /// Gathers the first of what is left, which by the estimate is so many shards. Gives those rows, and what is left then.
+    async fn next_wave(self: Arc<Self>, mut left: Left, planned: usize) -> Result<(Held, Left)> {
         while (left.read, left.width) == (0, WHOLE) {
             let shrunk = self.wave_shards_max.as_ref().map_or(usize::MAX, |shards| shards.load(Relaxed));
-            let shards = left.shards.len().min(shards_max).min(shrunk);
+            let shards = left.shards.len().min(planned.max(left.filling.unwrap_or(0))).min(shrunk);
             match self.clone().gather(&left.shards[..shards]).await {
-                Ok((output, _)) => return Ok((output.rows, Left { shards: left.shards.split_off(shards), ..left })),
+                Ok((Output { rows, .. }, _)) => {
+                    metrics::counter!("whatif_waves_total").increment(1);
+                    let times = (self.wave_bytes() / rows.counted_bytes().max(1)).clamp(1, LARGER_WAVE_TIMES);
+                    let filling = left.filling.map(|_| shards * times);
+                    return Ok((rows, Left { shards: left.shards.split_off(shards), filling, ..left }));
+                }
+                Err(error) if shards > planned && is_over_budget(&error) => left.filling = None,
                 Err(error) => self.shrink_waves(shards, error)?,
             }
             if shards == 1 {
@@ -179,15 +194,15 @@ impl ShardTask {
     pub fn scan(self: Arc<Self>) -> table_executor::Scan {
         Arc::new(move |positions| {
             let shards = self.shards();
-            let shards_max = (shards.len() / self.waves()).max(1);
+            let planned = (shards.len() / self.waves()).max(1);
             let (task, positions) = (self.clone(), positions.to_vec());
-            let waves = stream::try_unfold(Left { shards, read: 0, width: WHOLE }, move |left| {
+            let waves = stream::try_unfold(Left { shards, read: 0, width: WHOLE, filling: Some(0) }, move |left| {
                 let task = task.clone();
                 async move {
                     if left.shards.is_empty() {
                         return Ok(None);
                     }
-                    let wave = coordinate(task.next_wave(left, shards_max));
+                    let wave = coordinate(task.next_wave(left, planned));
                     scheduler::Account::current().await_others(wave).await.map(Some)
                 }
             });

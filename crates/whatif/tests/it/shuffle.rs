@@ -253,3 +253,54 @@ fn without_a_copy_of_every_shard_there_is_no_answer() {
     (1..NODES).for_each(|node| service.kill(node).unwrap());
     assert_eq!(client.run(QUERY).unwrap().unwrap_err().code, "WI002");
 }
+
+#[test]
+fn waves_grow_while_they_turn_out_small() {
+    let mut service = Service::start(WHATIF, 3).unwrap();
+    let http = Http::enable(&mut service, "127.0.0.1", &[]);
+    let mut client = service.connect(0).unwrap();
+    client
+        .execute("CREATE TABLE t (n bigint) DISTRIBUTED BY (n); INSERT INTO t SELECT generate_series(1, 50000)")
+        .unwrap();
+    client.execute("SET shrink_thresholds = 200000").unwrap();
+    let count = || http.get("/metrics").1.lines().find_map(|it| it.strip_prefix("whatif_waves_total ")?.parse().ok());
+    let mut waves_for = |pattern: &str, rows: usize| {
+        let before: u64 = count().unwrap_or(0);
+        assert_eq!(
+            client.execute(&format!("SELECT n FROM t WHERE n::text LIKE '{pattern}'")).unwrap().rows.len(),
+            rows
+        );
+        count().unwrap() - before
+    };
+    // Both are thought to be large.
+    assert_eq!([waves_for("%", 50_000), waves_for("%49999", 1)], [12, 3]);
+}
+
+#[test]
+fn a_side_with_few_values_of_the_key_is_not_shuffled() {
+    let (service, oracle) = (Service::start(WHATIF, 3).unwrap(), oracle::Oracle::start().unwrap());
+    let (mut ours, mut theirs) = (service.connect(0).unwrap(), oracle.client().unwrap());
+    for (table, rows) in [
+        ("calls (id int, called bigint)", "i, nullif(i % 20, 7) * 900 FROM generate_series(1, 20000) i"),
+        ("people (id int, region int)", "nullif(i % 8000, 900), i % 3 FROM generate_series(1, 10000) i"),
+    ] {
+        let fill = format!("INSERT INTO {} SELECT {rows}", table.split(' ').next().unwrap());
+        ours.execute(&format!("CREATE TABLE {table} DISTRIBUTED BY (id); {fill}")).unwrap();
+        theirs.batch_execute(&format!("CREATE TABLE {table}; {fill}")).unwrap();
+    }
+    ours.execute("SET gather_limit_rows = 1000").unwrap();
+    for from in [
+        "region FROM calls JOIN people ON called = people.id",
+        "region FROM people JOIN calls ON called = people.id AND region < calls.id % 5",
+        "region FROM calls LEFT JOIN people ON called = people.id",
+        "region FROM calls LEFT JOIN people ON called IS NOT DISTINCT FROM people.id",
+        "id % 3 FROM calls WHERE NOT EXISTS (SELECT FROM people WHERE id = called)",
+    ] {
+        let query = format!("SELECT coalesce(v, -1), count(*) FROM (SELECT {from}) AS rows (v) GROUP BY 1 ORDER BY 1");
+        let plan = ours.execute(&format!("EXPLAIN {query}")).unwrap().golden_rows().concat().join("\n");
+        assert!(!plan.contains("Shuffle"), "{plan}");
+        let expected =
+            oracle::rows(&mut theirs, &query).unwrap().into_iter().map(|row| row.into_iter().flatten().collect());
+        assert_eq!(ours.execute(&query).unwrap().golden_rows(), Vec::<Vec<_>>::from_iter(expected), "{query}");
+    }
+}
