@@ -59,7 +59,7 @@ struct Holders {
 impl Intent {
     /// Fails before any work if the commit would, for a capture of these tables.
     pub async fn check(&self, call: &Call, current: Option<&Entry>, tables: &[PinnedTable]) -> Result<()> {
-        let Holders { owner, shut_out, .. } = self.holders(call, current, tables).await?;
+        let Holders { owner, shut_out, .. } = self.holders(call, current, [tables, &[]]).await?;
         if !shut_out.is_empty() {
             let shut_out = shut_out.join(", ");
             call.notice(format!(
@@ -70,8 +70,8 @@ impl Intent {
     }
 
     async fn merge(&self, call: &Call, ours: &mut Entry, current: Option<&Entry>) -> Result<Grounds> {
-        let tables = ours.origin().map_or(&[][..], |origin| &origin.tables);
-        let Holders { owner, annotations, grounds, .. } = self.holders(call, current, tables).await?;
+        let pinned = ours.origin().map_or([&[][..]; 2], |origin| [&origin.tables, &origin.constraints.linked]);
+        let Holders { owner, annotations, grounds, .. } = self.holders(call, current, pinned).await?;
         (ours.id, ours.owner, ours.annotations) = (current.map_or(ours.id, |it| it.id), owner, annotations);
         if let Body::Capture(origin, _) = &mut ours.body {
             self.merge_origin(call, origin, current).await?;
@@ -99,7 +99,9 @@ impl Intent {
         Ok(())
     }
 
-    async fn holders(&self, call: &Call, current: Option<&Entry>, tables: &[PinnedTable]) -> Result<Holders> {
+    /// `pinned` has the capture's own tables, and then those that a foreign key joins to them.
+    async fn holders(&self, call: &Call, current: Option<&Entry>, pinned: [&[PinnedTable]; 2]) -> Result<Holders> {
+        let [tables, _] = pinned;
         let (owner, annotations) = match self {
             Intent::Create { or_replace, annotations, from, old } => {
                 check_may_create(call, from, *or_replace, current)?;
@@ -109,7 +111,7 @@ impl Intent {
                 {
                     still(old, current)?;
                 }
-                if let Some(current) = current.filter(|current| has_passed(current, old.as_deref(), tables)) {
+                if let Some(current) = current.filter(|current| has_passed(current, old.as_deref(), &pinned.concat())) {
                     return Err(overtaken(current, "made from later rows"));
                 }
                 match current {
@@ -224,9 +226,9 @@ fn has_passed(current: &Entry, old: Option<&Entry>, tables: &[PinnedTable]) -> b
     let reaches = |a: &PinnedTable, b: &PinnedTable| a.id == b.id && a.in_lake == b.in_lake && a.number >= b.number;
     let is_later = |theirs: &PinnedTable| {
         tables.iter().any(|ours| ours.id == theirs.id || ours.name == theirs.name)
-            && !before.iter().flat_map(|before| &before.tables).chain(tables).any(|known| reaches(known, theirs))
+            && !before.iter().flat_map(|before| before.pinned()).chain(tables).any(|known| reaches(known, theirs))
     };
-    has_other_views || now.tables.iter().any(is_later)
+    has_other_views || now.pinned().any(is_later)
 }
 
 /// The current entry, if it has the content from which the statement has worked.

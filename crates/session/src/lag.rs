@@ -20,14 +20,14 @@ pub struct Lag {
 }
 
 impl Lag {
-    /// A table or a version that is gone counts for no rows, and so does an external table.
+    /// A table or a version that is gone counts for no rows, and so does an external table or one that only a foreign key joins.
     pub(crate) async fn of(transaction: &Transaction, capture: &Entry, origin: &Origin) -> Result<Lag> {
         let mut lag = Lag::default();
         if !capture::build::is_stale(transaction, origin).await? {
             return Ok(lag);
         }
         lag.time = origin.age();
-        for pinned in &origin.tables {
+        for pinned in origin.pinned() {
             let now = transaction.find_by_id(pinned.id, &pinned.name).await?;
             let Some(now) = now.filter(|now| pinned.in_lake.is_none() && !pinned.is(&now.entry)) else { continue };
             lag.versions += now.entry.version().map_or(0, |version| version.number.abs_diff(pinned.number));

@@ -189,7 +189,8 @@ impl Session {
     /// When the capture of this whole name was made or last refreshed, in its block's snapshot. Absent if the user sees none.
     pub async fn captured_at(&self, name: &str) -> Result<Option<String>> {
         let found = self.transaction().find(name).await?.filter(|found| self.current_user.may_see(&found.entry));
-        Ok(found.and_then(|found| found.entry.origin()?.captured_at.to_text(Type::Timestamp)))
+        let Some(origin) = found.as_ref().and_then(|found| found.entry.origin()) else { return Ok(None) };
+        self.dates().text_of(&origin.captured_at, Type::Timestamptz)
     }
 
     /// Whether its block has writes that are not committed.

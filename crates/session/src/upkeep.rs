@@ -199,8 +199,10 @@ impl Keeper {
             return Ok(Look::Settled);
         }
         let (mut is_due, mut lakes) = (error.is_some() || is_in_doubt, vec![]);
-        for pinned in &origin.tables {
-            wait.note(&pinned.name, now.find(&pinned.name).await?.as_ref());
+        for pinned in origin.pinned() {
+            let named = now.find(&pinned.name).await?;
+            wait.note(&pinned.name, named.as_ref());
+            is_due |= named.is_some_and(|named| named.entry.id != pinned.id);
             let table = now.find_by_id(pinned.id, &pinned.name).await?;
             table.iter().for_each(|table| wait.note(&table.entry.table.name, Some(table)));
             match table.map(|table| table.entry) {

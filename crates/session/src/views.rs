@@ -34,7 +34,7 @@ const CAPTURES: Columns = &[
     ("terms", Type::Int8),
     ("bytes", Type::Int8),
     ("definition", Type::Text),
-    ("captured_at", Type::Timestamp),
+    ("captured_at", Type::Timestamptz),
     ("stale", Type::Bool),
     ("unpurged", Type::Bool),
     ("refreshed", Type::Text),
@@ -49,7 +49,7 @@ const RERUNS: Columns = &[
     ("capture", Type::Text),
     ("line", Type::Text),
     ("reruns", Type::Int8),
-    ("last_rerun_at", Type::Timestamp),
+    ("last_rerun_at", Type::Timestamptz),
     ("more_terms", Type::Int8),
     ("more_bytes", Type::Int8),
 ];

@@ -134,7 +134,7 @@ impl Transaction {
     /// [`Transaction::ask_lakes`] has shown otherwise. A rename changes nothing, unless `REFRESH CAPTURE`, which goes by the name, would find
     /// another table.
     pub async fn has_changed_tables(&self, origin: &Origin) -> Result<bool> {
-        for table in origin.tables.iter().chain(&origin.constraints.linked) {
+        for table in origin.pinned() {
             let now = match self.find(&table.name).await {
                 Ok(Some(found)) => Ok(Some(found)),
                 _ => self.find_by_id(table.id, &table.name).await,

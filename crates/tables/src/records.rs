@@ -92,6 +92,11 @@ impl Origin {
         self.refreshed.as_deref() == Some(Origin::INCREMENTALLY)
     }
 
+    /// All the versions that it stands for: those of its own tables, and of those that a foreign key joins to them.
+    pub fn pinned(&self) -> impl Iterator<Item = &PinnedTable> {
+        self.tables.iter().chain(&self.constraints.linked)
+    }
+
     /// How far its instant is from now, in either direction: one that a wrong clock has put in the future is not young.
     pub fn age(&self) -> Duration {
         let made_at = Duration::from_micros(self.captured_at.digits().expect("it is a timestamp") as u64);

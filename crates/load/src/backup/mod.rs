@@ -54,7 +54,7 @@ pub fn made_fields() -> Vec<Field> {
 pub fn listed_fields() -> Vec<Field> {
     let fields = [
         ("backup", Type::Int8),
-        ("taken_at", Type::Timestamp),
+        ("taken_at", Type::Timestamptz),
         ("shards", Type::Int4),
         ("bytes", Type::Int8),
         ("cluster", Type::Text),

@@ -43,8 +43,6 @@ pub struct Connection {
     server: Arc<Server>,
     notices: Notices,
     reported: [Option<String>; REPORTED.len()],
-    /// Whether a statement has run that may have changed a setting.
-    is_report_due: bool,
     /// After an error in the extended protocol, messages are ignored until `Sync`.
     is_skipping: bool,
     /// Of the last query, if its rows are all written. It is logged once they are sent, so that they do not wait.
@@ -71,7 +69,6 @@ impl Connection {
             server,
             notices,
             reported: Default::default(),
-            is_report_due: true,
             is_skipping: false,
             answered: None,
         }
@@ -187,9 +184,7 @@ impl Connection {
         if status == TransactionStatus::Idle {
             self.portals.retain(|_, portal| portal.is_held);
         }
-        if std::mem::take(&mut self.is_report_due) {
-            self.report_settings();
-        }
+        self.report_settings();
         self.socket.send(ReadyForQuery::new(status));
         self.socket.flush().await
     }
@@ -267,7 +262,6 @@ impl Connection {
                 Outcome::Rows(rows) => Ok(Started::Rows(Cursor::new(rows, types))),
                 Outcome::Done(tag) => {
                     self.deallocate(&statement.command)?;
-                    self.is_report_due = true;
                     Ok(Started::Done(tag, 0))
                 }
                 Outcome::CopyIn(copy) => self.copy_in(*copy).await.map(Started::copied),

@@ -10,7 +10,7 @@ const UNITS_S = { day: 86_400, hour: 3600, minute: 60 };
 
 function ageOf({ captured_at }) {
   if (!captured_at) return "some time ago";
-  const seconds = (Date.now() - Date.parse(`${captured_at.slice(0, 19).replace(" ", "T")}Z`)) / 1000;
+  const seconds = (Date.now() - Date.parse(captured_at.replace(" ", "T").replace(/[+-]\d\d$/, "$&:00"))) / 1000;
   const [unit, length] = Object.entries(UNITS_S).find(([, own]) => seconds >= own) ?? [];
   return unit ? new Intl.RelativeTimeFormat("en").format(-Math.floor(seconds / length), unit) : "just now";
 }
@@ -39,7 +39,7 @@ export function About({ capture, reload }) {
     </header>
     <div class="drawing">
       <div class="tiles">
-        <${Tile} label="Captured" value=${ageOf(capture)} exact=${`${capture.captured_at} UTC`} note=${note} />
+        <${Tile} label="Captured" value=${ageOf(capture)} exact=${capture.captured_at} note=${note} />
         <${Tile} label="Terms" value=${grouped(capture.terms ?? "0")} />
         <${Tile} label="Size" value=${size(capture.bytes)} />
       </div>
