@@ -116,6 +116,28 @@ mod tests {
     const COMMIT: &str = r#"{"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
 {"metaData":{"id":"t","format":{"provider":"parquet","options":{}},"partitionColumns":[],"configuration":{},"schemaString":"{\"type\":\"struct\",\"fields\":[{\"name\":\"a\",\"type\":\"long\",\"nullable\":true,\"metadata\":{}}]}"}}"#;
 
+    #[tokio::test]
+    async fn a_commit_that_is_nested_deep_is_an_error() {
+        let deep = "[".repeat(300_000) + &"]".repeat(300_000);
+        let add = |time: &str| {
+            format!(
+                r#"{{"add":{{"path":"a","partitionValues":{{}},"size":9,"modificationTime":{time},"dataChange":true}}}}"#
+            )
+        };
+        for (action, is_refused) in [(add(&deep), true), (format!(r#"{{"commitInfo":{{"note":"\"{deep}"}}}}"#), false)]
+        {
+            let folder = tempfile::tempdir().unwrap();
+            let root = folder.path();
+            fs::create_dir(root.join("_delta_log")).unwrap();
+            fs::write(root.join(format!("_delta_log/{:020}.json", 0)), format!("{COMMIT}\n{action}")).unwrap();
+            let lakes = Lakes::new(Stores::new(vec![root.into()], Default::default()), usize::MAX);
+            let path = root.to_str().unwrap().into();
+            let error =
+                lakes.read(&Location { stored_as: language::StoredAs::Delta, path, in_catalog: None }).await.err();
+            assert_eq!(error.map(|error| error.message.contains("nested")), is_refused.then_some(true));
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_commit_that_loses_its_first_name_after_the_listing_is_read() {
         let folder = tempfile::tempdir().unwrap();

@@ -2,7 +2,7 @@
 //!
 //! The library decodes a batch in one step that nothing can stop. A footer's sizes say little of that step: runs and dictionaries
 //! make a million values of a few bytes, and a few rows may have all the members of a list. So the pages are asked. A dictionary
-//! tells its longest value, and the repetition levels how many values each row has.
+//! tells its longest value, and the repetition levels how many values each row has. If that value is long, the rows tell where it is used.
 
 use std::sync::Arc;
 
@@ -10,6 +10,8 @@ use bytes::Bytes;
 use exact::{Code, Error};
 use parquet::basic::{Encoding, Type};
 use parquet::column::page::{Page, PageReader};
+use parquet::column::reader::ColumnReaderImpl;
+use parquet::data_type::ByteArrayType;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
@@ -26,6 +28,8 @@ const ROW_BYTES_MAX: u64 = 256 << 20;
 const SIZES: usize = 15;
 /// What a value within a list or a struct takes, beside its name and its own bytes, while it becomes a part of an array or of JSON.
 const PART_BYTES: u64 = 48;
+/// To take every text for as long as this leaves a batch some thousand rows.
+const USUAL_TEXT_BYTES_MAX: u64 = 4 << 10;
 /// A text's view, or a value's two levels.
 const VIEW_BYTES: u64 = 16;
 const LEVELS_BYTES: u64 = 4;
@@ -37,9 +41,15 @@ pub(super) fn rows_at_once(leaves: &[(&ColumnChunkMetaData, Bytes)], rows: u64) 
     let (mut stored_bytes, mut row_bytes) = (0u64, 0u64);
     for (leaf, pages) in leaves {
         let Survey { longest_bytes, values } = survey(leaf, pages.clone(), rows)?;
-        let value_bytes = width_bytes(leaf) + longest_bytes.max(mean_bytes(leaf)) + part_bytes(leaf);
-        for (bytes, values) in decoded_bytes.iter_mut().zip(values) {
-            *bytes = bytes.saturating_add(values.saturating_mul(value_bytes));
+        let mut text_bytes = values.map(|values| values.saturating_mul(longest_bytes.max(mean_bytes(leaf))));
+        // Texts that share their beginnings are built as they are read, so to measure those would take the memory that is in question.
+        let may_be_measured = values[0] < 1 << SIZES && leaf.encodings().all(|it| it != Encoding::DELTA_BYTE_ARRAY);
+        if longest_bytes > USUAL_TEXT_BYTES_MAX && may_be_measured {
+            text_bytes = measured_texts(leaf, pages.clone(), rows)?;
+        }
+        for ((bytes, values), text_bytes) in decoded_bytes.iter_mut().zip(values).zip(text_bytes) {
+            let own_bytes = values.saturating_mul(width_bytes(leaf) + part_bytes(leaf));
+            *bytes = bytes.saturating_add(own_bytes).saturating_add(text_bytes);
         }
         stored_bytes = stored_bytes.saturating_add(leaf.uncompressed_size().max(0) as u64);
         row_bytes = row_bytes.saturating_add(values[0].saturating_mul(width_bytes(leaf) + LEVELS_BYTES));
@@ -92,8 +102,7 @@ fn survey(leaf: &ColumnChunkMetaData, bytes: Bytes, rows: u64) -> Result<Survey>
     if level_max == 0 && !is_text {
         return Ok(survey);
     }
-    let alone = leaf.clone().into_builder().set_dictionary_page_offset(None).set_data_page_offset(0).build()?;
-    let mut pages = SerializedPageReader::new(Arc::new(bytes), &alone, rows as usize, None)?;
+    let mut pages = pages_of(leaf, bytes, rows)?;
     let (mut tally, level_bits) = (Tally::default(), (i16::BITS - level_max.leading_zeros()) as usize);
     while pages.peek_next_page()?.is_some_and(|next| next.is_dict || level_max > 0) {
         governor::checkpoint();
@@ -113,6 +122,25 @@ fn survey(leaf: &ColumnChunkMetaData, bytes: Bytes, rows: u64) -> Result<Survey>
         survey.values = tally.most();
     }
     Ok(survey)
+}
+
+fn pages_of(leaf: &ColumnChunkMetaData, bytes: Bytes, rows: u64) -> Result<SerializedPageReader<Bytes>> {
+    let alone = leaf.clone().into_builder().set_dictionary_page_offset(None).set_data_page_offset(0).build()?;
+    SerializedPageReader::new(Arc::new(bytes), &alone, rows as usize, None)
+}
+
+/// The most bytes of text that a batch of each size has. The reader only points into the pages.
+fn measured_texts(leaf: &ColumnChunkMetaData, bytes: Bytes, rows: u64) -> Result<[u64; SIZES]> {
+    let pages = Box::new(pages_of(leaf, bytes, rows)?);
+    let mut reader = ColumnReaderImpl::<ByteArrayType>::new(leaf.column_descr_ptr(), pages);
+    let (mut tally, mut definitions, mut repetitions, mut texts) = (Tally::default(), vec![], vec![], vec![]);
+    while tally.rows < rows && reader.read_records(1, Some(&mut definitions), Some(&mut repetitions), &mut texts)?.0 > 0
+    {
+        tally.add(true);
+        tally.values += texts.drain(..).map(|text| text.len() as u64).sum::<u64>();
+        [&mut definitions, &mut repetitions].into_iter().for_each(Vec::clear);
+    }
+    Ok(tally.most())
 }
 
 /// Each text follows its length.
@@ -225,6 +253,21 @@ mod tests {
     fn plain_columns_and_short_lists_have_full_batches() {
         assert_eq!(rows_for(zeros(50_000)), 1 << 14);
         assert_eq!(rows_for(lists((0..50_000).map(|row| row % 4), zeros)), 1 << 14);
+    }
+
+    #[test]
+    fn a_long_text_counts_only_where_it_is() {
+        let notes = |is_long: fn(usize) -> bool| {
+            move |count| {
+                let note = |at| {
+                    (at % 7 > 0).then(|| if is_long(at) { "x".repeat(500_000) } else { format!("note {}", at % 9) })
+                };
+                Arc::new(StringArray::from_iter((0..count).map(note))) as ArrayRef
+            }
+        };
+        assert_eq!(rows_for(notes(|at| at % 2000 == 1)(100_000)), 1 << 14);
+        assert_eq!(rows_for(lists((0..50_000).map(|row| row % 3), notes(|at| at == 1))), 1 << 14);
+        assert_eq!(rows_for(notes(|at| at < 100)(100_000)), 32);
     }
 
     #[test]

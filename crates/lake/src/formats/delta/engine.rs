@@ -174,6 +174,35 @@ fn failure(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> object
     object_store::Error::Generic { store: "lake", source: cause.into() }
 }
 
+/// How deep a commit's JSON is, so far. The kernel's parser recurses without a limit when it quotes a value in an error.
+#[derive(Default)]
+struct Nesting {
+    depth: usize,
+    is_in_string: bool,
+    is_escaped: bool,
+}
+
+impl Nesting {
+    const DEPTH_MAX: usize = 256;
+
+    fn read(&mut self, piece: &[u8]) -> StoreResult<()> {
+        for byte in piece {
+            match (byte, self.is_in_string) {
+                _ if std::mem::take(&mut self.is_escaped) => {}
+                (b'\\', true) => self.is_escaped = true,
+                (b'"', _) => self.is_in_string = !self.is_in_string,
+                (b'[' | b'{', false) if self.depth == Self::DEPTH_MAX => {
+                    return Err(failure(format!("a commit is nested more than {} deep", Self::DEPTH_MAX)));
+                }
+                (b'[' | b'{', false) => self.depth += 1,
+                (b']' | b'}', false) => self.depth = self.depth.saturating_sub(1),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
 fn meta_of(file: &File) -> StoreResult<ObjectMeta> {
     let location = Key::parse(&file.key)?;
     Ok(ObjectMeta { location, last_modified: Default::default(), size: file.bytes, e_tag: None, version: None })
@@ -208,6 +237,12 @@ impl ObjectStore for LogStore {
             Some(range) => stream::iter(content.ranges(vec![range]).await.map_err(failure)?).map(Ok).boxed(),
             None => content.stream().map_err(failure).boxed(),
         };
+        let mut nesting = (key.extension() == Some("json")).then(Nesting::default);
+        let pieces = pieces
+            .map(move |piece| {
+                piece.and_then(|piece| nesting.iter_mut().try_for_each(|it| it.read(&piece)).map(|()| piece))
+            })
+            .boxed();
         let (payload, range) = (GetResultPayload::Stream(pieces), range.unwrap_or(0..file.bytes));
         Ok(GetResult { payload, meta: meta_of(&file)?, range, attributes: Default::default() })
     }

@@ -64,11 +64,11 @@ impl State {
         Ok(State { location, metadata: table, fields, guess })
     }
 
+    /// Ids do not tell: a table that is set back draws them again, and one that is moved keeps them.
     pub(super) fn identity(&self) -> String {
-        let metadata = &self.metadata;
-        let (snapshot, mapping) =
-            (metadata.current_snapshot_id().unwrap_or(-1), self.name_mapping().unwrap_or_default());
-        format!("{} {snapshot} {} {mapping}", metadata.uuid(), metadata.current_schema_id())
+        let Fields { known, unknown } = &self.fields;
+        let snapshot = self.metadata.current_snapshot().map(|it| (it.snapshot_id(), it.manifest_list()));
+        serde_json::json!([self.metadata.uuid().to_string(), snapshot, known, unknown, self.name_mapping()]).to_string()
     }
 
     /// The names of the columns in files that were written without field ids, as JSON.
