@@ -274,15 +274,19 @@ fn later(zone: TimeZone, mut instant: i64, span: Interval) -> Result<i64> {
 }
 
 impl Expr {
-    /// Whether the outermost call makes a date or a timestamp of a text, and takes its month to come first.
-    pub fn reads_month_first(&self) -> bool {
+    /// Whether the outermost call makes a date or a timestamp of a text, which may name any time zone.
+    pub(crate) fn reads_moments(&self) -> bool {
         let Expr::Call { function, args, ty } = self else { return false };
-        let (dates, function) = function.with_dates();
-        let reads = match function {
+        let reads = match function.with_dates().1 {
             Function::Cast => args[0].ty().innermost().is_string(),
-            _ => matches!(function, Function::FromJson(_)),
+            function => matches!(function, Function::FromJson(_)),
         };
-        reads && !dates.is_day_first() && ty.innermost().is_moment()
+        reads && ty.innermost().is_moment()
+    }
+
+    /// Whether it does, and takes the month to come first.
+    pub fn reads_month_first(&self) -> bool {
+        matches!(self, Expr::Call { function, .. } if self.reads_moments() && !function.with_dates().0.is_day_first())
     }
 
     /// Has each such cast refuse the values whose order matters.

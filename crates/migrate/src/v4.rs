@@ -1,7 +1,7 @@
 //! The mistakes of 0.6 and earlier versions that binding a capture's query again does not show. No I/O.
 
 use capture::{Capture, binder_of};
-use exact::Type;
+use exact::{Type, ZoneRules};
 use language::CreateCapture;
 use tables::Origin;
 
@@ -15,6 +15,7 @@ const MARKS: &[(Mark, &str)] = &[
     (reads_a_lakes_structs, "it reads a lake's JSON, in which a widened field kept its old type"),
     (may_lack_a_seal, "one of its columns may have been taken for a row in a view"),
     (may_have_skipped_a_step, "a recursion's step may not have been run after an empty seed"),
+    (lacks_its_zones, "it reads instants out of JSON, by time zones whose rules were not recorded"),
 ];
 
 pub(crate) fn doubt(capture: &Capture, origin: &Origin) -> Option<&'static str> {
@@ -45,4 +46,9 @@ fn may_lack_a_seal(capture: &Capture, origin: &Origin) -> bool {
     let report = |create| binder_of(origin, &capture.declaration.tables).report(&create);
     origin.over_tables != origin.definition
         && CreateCapture::parse(&origin.over_tables).and_then(report).is_ok_and(|report| report.has_hidden_row)
+}
+
+fn lacks_its_zones(capture: &Capture, _: &Origin) -> bool {
+    let needed = capture.declaration.zone_rules(capture.plan.zone_rules(ZoneRules::default()));
+    needed.are_all() && !capture.doubts.zones.are_all()
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::database::ours;
 use super::{TimeZone, Zone, ZoneEdition};
-use crate::{Code, Error, Expr, Function, Result, Type};
+use crate::{Code, Error, Expr, Result, Type};
 
 thread_local! {
     /// Present within [`ZoneRules::consulted_by`].
@@ -83,16 +83,19 @@ impl ZoneRules {
                     None => self.all = Some(ours().fingerprint()),
                 }
             }
-            Expr::Call { function, args, ty } => {
-                let (dates, function) = function.with_dates();
-                self.include_zone(dates.zone);
-                let is_to_instants = (function, ty.innermost()) == (&Function::Cast, Type::Timestamptz);
-                if is_to_instants && args[0].ty().innermost().is_string() {
+            Expr::Call { function, ty, .. } => {
+                self.include_zone(function.with_dates().0.zone);
+                if part.reads_moments() && ty.innermost() == Type::Timestamptz {
                     self.all = Some(ours().fingerprint());
                 }
             }
             _ => {}
         });
+    }
+
+    /// Whether any zone may be looked up.
+    pub fn are_all(&self) -> bool {
+        self.all.is_some()
     }
 
     pub fn include_zone(&mut self, zone: TimeZone) {

@@ -59,6 +59,9 @@ impl TextType {
 const CHOICES: &str =
     "coalesce greatest least nullif min max mode percentile_disc lag lead first_value last_value nth_value";
 
+/// The functions that give a `text[]`, whatever they are given.
+const MAKE_TEXTS: &str = "string_to_array regexp_split_to_array regexp_match";
+
 impl Binder<'_> {
     /// Whether a column of a query that has been bound is a `varchar` or a `text`, if that is known.
     pub(crate) fn is_varchar(&self, column: Column) -> Option<bool> {
@@ -121,11 +124,24 @@ impl Binder<'_> {
             ast::Expr::Function(call) if ["nullif", "min", "max"].iter().any(|name| is_called(call, name)) => {
                 TextType::Text
             }
+            ast::Expr::CompoundFieldAccess { root, .. } => self.text_type_of_members(root),
+            ast::Expr::Function(call) if let Some(array) = first_argument(call, "unnest") => {
+                self.text_type_of_members(array)
+            }
             other => TextType::common(&Vec::from_iter(choices(other).into_iter().map(|it| self.text_type(it)))),
         }
     }
 
-    /// That of the members of what stands after `ANY`.
+    /// That of a value which has just been bound, or of its members.
+    pub(super) fn text_type_within(&self, ty: Type, written: &ast::Expr) -> TextType {
+        match ty {
+            Type::Text => self.text_type(written),
+            _ if ty.member() == Some(Type::Text) => self.text_type_of_members(written),
+            _ => TextType::TextOrVarchar,
+        }
+    }
+
+    /// That of the members of an array which has just been bound.
     pub(super) fn text_type_of_members(&self, array: &ast::Expr) -> TextType {
         match unparenthesized(array) {
             ast::Expr::Array(array) => {
@@ -141,6 +157,14 @@ impl Binder<'_> {
                     TextType::Text
                 }
             }
+            ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) | ast::Expr::Subquery(_) => {
+                self.text_type(array)
+            }
+            ast::Expr::CompoundFieldAccess { root, .. } => self.text_type_of_members(root),
+            ast::Expr::Function(call) if let Some(member) = first_argument(call, "array_agg") => {
+                self.text_type(member).settled()
+            }
+            ast::Expr::Function(call) if MAKE_TEXTS.split(' ').any(|name| is_called(call, name)) => TextType::Text,
             _ => TextType::TextOrVarchar,
         }
     }
@@ -234,6 +258,10 @@ fn choices(expr: &ast::Expr) -> Vec<&ast::Expr> {
         }
         _ => Vec::new(),
     }
+}
+
+fn first_argument<'a>(call: &'a ast::Function, name: &str) -> Option<&'a ast::Expr> {
+    is_called(call, name).then(|| argument_list(name, call).ok()?.0.first().copied()).flatten()
 }
 
 fn is_called(call: &ast::Function, name: &str) -> bool {

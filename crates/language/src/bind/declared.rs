@@ -87,9 +87,9 @@ impl Declarations {
         }
     }
 
-    /// Notes the type of the values that a column is made of. It comes after [`Declarations::set`].
+    /// Notes the type of the values that a column is made of, or of their members. It comes after [`Declarations::set`].
     pub fn set_text_type(&mut self, column: Column, ty: TextType) {
-        if column.ty == Type::Text {
+        if column.ty.innermost() == Type::Text {
             self.text_types.insert(column, ty.settled());
         }
     }

@@ -194,9 +194,9 @@ impl Binder<'_> {
             }
         }
         for (at, operands) in by_column.into_iter().enumerate() {
-            let types: Vec<_> = values.rows.iter().map(|row| self.text_type(&row.content[at])).collect();
-            let common = TextType::common(&types);
             let column = self.typing.unify(operands, "VALUES")?;
+            let types = values.rows.iter().map(|row| self.text_type_within(column[0].ty(), &row.content[at]));
+            let common = TextType::common(&Vec::from_iter(types));
             columns.push(self.builder.column(column[0].ty()));
             let declared = Declared::common(values.rows.iter().map(|row| self.declared_type(&row.content[at])));
             self.declarations.set(columns[at], declared);

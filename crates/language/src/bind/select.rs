@@ -1,7 +1,7 @@
 //! One `SELECT`, clause by clause.
 
 use algebra::Plan;
-use exact::{Code, Column, Error, Expr, Result, Series, Type};
+use exact::{Code, Column, Error, Expr, Result, Series};
 use itertools::Itertools;
 use sqlparser::ast::{self, Distinct, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind};
 
@@ -315,7 +315,7 @@ impl Binder<'_> {
         }
         let untyped = if let Operand::Untyped(untyped) = &operand { Some(untyped.clone()) } else { None };
         let value = self.typing.as_text_for_now(operand)?;
-        let text_type = if value.ty() == Type::Text { self.text_type(expr) } else { TextType::TextOrVarchar };
+        let text_type = self.text_type_within(value.ty(), expr);
         let (casts, wording) =
             if self.may_be_key_of_sets() { (self.casts_around(expr), Wording::of(expr)) } else { Default::default() };
         Ok(Target {

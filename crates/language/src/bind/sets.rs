@@ -68,6 +68,11 @@ impl Binder<'_> {
         let exprs = values.iter_mut().chain([&mut count]);
         let mut plan = self.subqueries.attach(&mut self.builder, Plan::unit(), exprs)?.series(place, places(count));
         let columns = self.builder.materialize(&mut plan, values);
+        if name == "unnest" {
+            for (column, array) in columns.iter().zip(&arguments) {
+                self.declarations.set_text_type(*column, self.text_type_of_members(array));
+            }
+        }
         if returns_records(name) {
             for (column, written) in columns.iter().zip(alias.iter().flat_map(|alias| &alias.columns)) {
                 let limited = written.data_type.as_ref().and_then(|ty| Declared::if_limited(declared(ty).ok()?));

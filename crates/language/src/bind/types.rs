@@ -111,13 +111,20 @@ fn max_chars(length: &ast::CharacterLength) -> Result<u32> {
 }
 
 pub(crate) fn stored_column(name: String, ty: &DataType) -> Result<TableColumn> {
-    let is_varchar = is_varchar(ty);
+    let is_varchar = match ty {
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(member, _)) => is_varchar(member),
+        ty => is_varchar(ty),
+    };
     let (ty, max_chars) = declared(ty)?;
     if ty == Type::Interval {
         let hint = "Store a number of days or seconds, and multiply: n * INTERVAL '1 day'.";
         return Err(Error::unsupported("a column of type interval").with_hint(hint));
     }
-    Ok(TableColumn { max_chars, is_varchar: (ty == Type::Text).then_some(is_varchar), ..TableColumn::new(name, ty) })
+    Ok(TableColumn {
+        max_chars,
+        is_varchar: (ty.innermost() == Type::Text).then_some(is_varchar),
+        ..TableColumn::new(name, ty)
+    })
 }
 
 impl Typing<'_> {

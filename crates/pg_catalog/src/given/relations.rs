@@ -188,6 +188,7 @@ fn type_and_modifier(column: &TableColumn) -> (PgType, i64) {
     match (column.ty, column.max_chars) {
         (Type::Array(_), Some(chars)) => (PgType::named("_varchar"), i64::from(chars) + 4),
         (_, Some(chars)) => (PgType::named("varchar"), i64::from(chars) + 4),
+        (Type::Array(_), None) if column.is_varchar == Some(true) => (PgType::named("_varchar"), -1),
         _ if column.is_varchar == Some(true) => (PgType::named("varchar"), -1),
         (ty, _) => (PgType::of(ty), modifier_of(ty).into()),
     }

@@ -20,3 +20,7 @@ SELECT c FROM (VALUES (N'a|b  '), ('a|b'), ('c'), ('c ')) listed (c) GROUP BY c
 SELECT array_agg(t::char(2) ORDER BY id, t), string_agg(t::char(2), ',' ORDER BY id, t), jsonb_agg(t::char(2) ORDER BY id, t), count(DISTINCT t::char(2)) FROM b
 SELECT N'a  ' = 'a', char 'abc', character(2) 'abc', '12 '::char(4)::integer, true::char(5), substring(N'abc ' FROM 'c.'), greatest(N'a ', 'a'), N'a' || N'b ' || 1
 SELECT 'a'::char(0)
+-- The members of an array are of its type.
+SELECT id, N'x' = v[1], N'x' = w[1], N'x' = ANY (v), N'x' = ANY (w), N'x' = (v[1:2])[1] FROM (SELECT id, ARRAY[(t || ' ')::varchar] AS v, ARRAY[t || ' '] AS w FROM b) lists
+WITH lists AS (SELECT array_agg((t || ' ')::varchar) AS v, array_agg(t || ' ') AS w FROM b) SELECT N'x' IN (SELECT unnest(v) FROM lists), N'x' IN (SELECT unnest(w) FROM lists)
+SELECT N'x' = one, N'x' = other, N'x' = (string_to_array('x ,y', ','))[1] FROM (VALUES ('{"x "}'::varchar[], '{"x "}'::text[])) lists (v, w), unnest(v, w) AS members (one, other)
