@@ -50,6 +50,8 @@ struct Totals {
     /// Of the lines that are no summaries: all, and those since the last summary.
     items: Vec<Sum>,
     section: Vec<Sum>,
+    /// The least and the greatest number of all items.
+    ranges: Vec<(f64, f64)>,
     summaries: Vec<Summary>,
     /// How many lines have a number, and nothing in the column.
     blanks: Vec<usize>,
@@ -87,6 +89,8 @@ struct Summary {
     numbers: Vec<Option<f64>>,
     /// Of all lines above it, of the items among those, and of the items since the last summary.
     above: [Vec<Sum>; 3],
+    /// Whether each of its numbers lies among those of the items above it, as any mean and any extreme does.
+    are_within: Vec<bool>,
 }
 
 fn is_number(ty: Type) -> bool {
@@ -133,7 +137,8 @@ fn is_about(figure: f64, sum: f64) -> bool {
 
 impl Summary {
     /// A column in which it has the sum of these lines, of which there must be so many. Unless it plainly says `Total`, none of its
-    /// other numbers may tell against that: each is a sum too, a mean, or a row's number.
+    /// other numbers may tell against that: each is a sum too, a mean, or a row's number. Beside an exact sum, it may be any that lies
+    /// among those above.
     fn adds_up(&self, sums: &[Sum], terms_min: usize) -> Option<usize> {
         let pairs =
             || self.numbers.iter().zip(sums).enumerate().filter_map(|(at, (own, sum))| Some((at, (*own)?, sum)));
@@ -149,7 +154,11 @@ impl Summary {
         let is_sum = |(_, own, sum): &(usize, f64, &Sum)| {
             sum.terms >= terms_min && is_about(*own, sum.total) && (is_plain || *own != 3.0)
         };
-        pairs().find(is_sum).filter(|_| is_plain || pairs().all(agrees)).map(|(place, ..)| place)
+        let is_exact =
+            |&(_, own, sum): &(usize, f64, &Sum)| (own - sum.total).abs() <= own.abs() * 1e-9 && !is_counter(own);
+        let is_total =
+            |sum: &_| is_plain || pairs().all(|other| agrees(other) || (is_exact(sum) && self.are_within[other.0]));
+        pairs().filter(is_sum).find(is_total).map(|(place, ..)| place)
     }
 }
 
@@ -157,7 +166,8 @@ impl Totals {
     fn new(target: Arc<Target>) -> Totals {
         let sums = vec![Sum::default(); target.positions.len()];
         let (items, section, blanks) = (sums.clone(), sums.clone(), vec![0; sums.len()]);
-        Totals { target, rows: 0, all: sums, items, section, summaries: vec![], blanks, last: None }
+        let ranges = vec![(f64::INFINITY, f64::NEG_INFINITY); sums.len()];
+        Totals { target, rows: 0, all: sums, items, section, ranges, summaries: vec![], blanks, last: None }
     }
 
     fn add(&mut self, batch: &Batch) {
@@ -211,8 +221,21 @@ impl Totals {
                 if self.summaries.len() == SUMMARIES_MAX {
                     self.summaries.drain(SUMMARIES_MAX / 2..SUMMARIES_MAX * 3 / 4);
                 }
-                self.summaries.push(Summary { row: rows_before + row + 1, label, numbers: numbers.clone(), above });
+                let is_within = |(own, range): (&Option<f64>, &(f64, f64))| {
+                    own.is_some_and(|own| (range.0..=range.1).contains(&own))
+                };
+                let are_within = numbers.iter().zip(&self.ranges).map(is_within).collect();
+                self.summaries.push(Summary {
+                    row: rows_before + row + 1,
+                    label,
+                    numbers: numbers.clone(),
+                    above,
+                    are_within,
+                });
             } else {
+                for (range, own) in self.ranges.iter_mut().zip(&numbers) {
+                    *range = own.map_or(*range, |own| (range.0.min(own), range.1.max(own)));
+                }
                 add_to(&mut self.items);
                 add_to(&mut self.section);
             }

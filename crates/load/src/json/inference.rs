@@ -77,7 +77,7 @@ struct Values {
     typing: Typing,
     /// For the first numbers in strings, without their last zeros, how long each was with them.
     spellings: HashMap<String, usize>,
-    /// Whether two strings spell one number, as the versions `"1.1"` and `"1.10"` do.
+    /// Whether two strings spell one number, as the versions `"1.1"` and `"1.10"` do. Programs write a zero amount either way.
     has_twins: bool,
     has_numbers: bool,
     has_strings: bool,
@@ -114,7 +114,8 @@ impl Values {
                 {
                     let number =
                         if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { &text };
-                    self.has_twins |= *self.spellings.entry(number.to_owned()).or_insert(text.len()) != text.len();
+                    self.has_twins |=
+                        number != "0" && *self.spellings.entry(number.to_owned()).or_insert(text.len()) != text.len();
                 }
             }
             _ => {
@@ -131,8 +132,13 @@ impl Values {
             return Ok((if is_mixed { Type::Jsonb } else { Type::Bool }, None));
         }
         // Programs write amounts and dates as strings. A string of mere digits is a code, or it would have been a number.
-        if !self.has_numbers && (self.has_twins || !self.typing.has_amounts_or_dates()) {
+        if !self.has_numbers && !self.typing.has_amounts_or_dates() {
             return Ok((Type::Text, None));
+        } else if !self.has_numbers && self.has_twins {
+            return Ok((
+                Type::Text,
+                Some(format!("column \"{column}\" is text, since it spells one number in two ways, as versions do")),
+            ));
         }
         let (ty, notice) = self.typing.settle(column)?;
         Ok((if ty == Type::Text && self.has_numbers { Type::Jsonb } else { ty }, notice))

@@ -221,6 +221,7 @@ fn so_it_is_in_json() {
     assert_eq!(load(&[r#""1.1""#, r#""10.2""#, r#""9.1""#, r#""1.10""#], ""), "9.1");
     assert_eq!(load(&[r#""9""#, r#""10""#, r#""01067""#], ""), "9");
     assert_eq!(load(&[r#""1.9""#, r#""1.10""#, r#""1.2.3""#], ""), "1.9");
+    assert_eq!(load(&[r#""0""#, r#""0.00""#, r#""9.90""#, r#""100.55""#], ""), "100.55");
     assert_eq!(load(&[r#""\\N""#], ""), r"\N");
 }
 
@@ -337,5 +338,13 @@ fn a_word_or_a_blank_is_no_total_if_another_number_tells_against_it() {
     for (rows, count) in [(&*customers, "500"), (",2,7\na,1,30.5\nb,1,2.5\n", "3")] {
         inferred(&mut node, &format!("a,b,c\n{rows}"), "HEADER,");
         assert_eq!(node.run("SELECT count(*) FROM u"), count);
+    }
+}
+
+#[test]
+fn an_exact_sum_beside_a_mean_or_an_extreme_is_a_total() {
+    let mut node = Loading::start("unused integer");
+    for rows in ["a,10,0.1\nb,30,0.2\n,40,0.175\n", "a,10,5\nb,30,90\nc,5,7\nTotal all plans,45,90\n"] {
+        assert_says(inferred(&mut node, &format!("a,b,c\n{rows}"), "HEADER,").0, &["22P04", "is a total"]);
     }
 }
