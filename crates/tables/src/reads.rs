@@ -78,6 +78,10 @@ impl Reads {
         self.listed = self.listed.max(Some(aspect));
     }
 
+    pub fn has_contents_of(&self, name: &str) -> bool {
+        self.names.get(name) == Some(&Aspect::Contents)
+    }
+
     /// Whether anything was read of this name.
     pub fn has(&self, name: &str) -> bool {
         let is_overload = |(at, _): (usize, &str)| self.overloads.contains(&name[..=at]);

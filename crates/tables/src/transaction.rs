@@ -398,6 +398,7 @@ impl Transaction {
     /// Gives the entry its name. `staged` are the files that it is the first to list.
     pub fn put(&self, entry: Entry, staged: Vec<Staged>) {
         self.note_named(&entry.table.name);
+        self.note_rewritten(&entry.table.name, Some(&entry));
         let entry = Arc::new(entry);
         self.temporary.note_made(&entry);
         let mut state = self.state.lock();
@@ -409,9 +410,20 @@ impl Transaction {
     pub fn remove(&self, name: &str) {
         if !is_pin(name) {
             self.note_named(name);
+            self.note_rewritten(name, None);
             let mut state = self.state.lock();
             let own = state.changes.insert(name.to_owned(), None).flatten().filter(|_| !is_temporary(name));
             state.removed.extend(own.map(|entry| (entry.id, entry)));
+        }
+    }
+
+    /// A second write to a table may undo the first, and the commit checks only what is left of both. Two that only add rows cannot.
+    fn note_rewritten(&self, name: &str, next: Option<&Entry>) {
+        let rows = |entry: &Entry| entry.version().map(|_| entry.relations[0].statistics.rows);
+        let earlier = self.state.lock().changes.get(name).and_then(|entry| rows(entry.as_ref()?));
+        let mut read = self.read.lock();
+        if earlier.is_some() && !is_temporary(name) && (read.has_contents_of(name) || next.and_then(rows) < earlier) {
+            read.note_undone(0);
         }
     }
 

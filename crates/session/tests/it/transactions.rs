@@ -278,7 +278,17 @@ async fn a_serializable_transaction_has_read_what_decided_a_constraint_for_it() 
         ("INSERT INTO plans VALUES (1)", true, "DELETE FROM plans", "40001"),
         ("ALTER TABLE plans ADD CHECK (id < 3)", true, "INSERT INTO plans VALUES (3)", "40001"),
         ("CREATE TABLE copied (LIKE plans INCLUDING ALL)", false, "ALTER TABLE plans ADD CHECK (id > 0)", "40001"),
-        // The commit checks this again.
+        ("DELETE FROM plans WHERE id = 2; INSERT INTO plans VALUES (2)", false, sign, "40001"),
+        (&format!("{sign}; DELETE FROM contracts"), false, "DELETE FROM plans", "40001"),
+        (&format!("{sign}; TRUNCATE contracts"), false, "DELETE FROM plans", "40001"),
+        (&format!("{sign}; DROP TABLE contracts"), false, "DELETE FROM plans", "40001"),
+        // The commit checks these again.
+        (
+            &format!("{sign}; TABLE log; INSERT INTO contracts SELECT 1"),
+            false,
+            "INSERT INTO plans VALUES (4)",
+            "COMMIT",
+        ),
         (
             "INSERT INTO plans VALUES (3); SAVEPOINT later; ROLLBACK TO later",
             false,
