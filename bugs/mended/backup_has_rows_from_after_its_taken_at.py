@@ -34,8 +34,8 @@ def late_rows(archive):
 
 with lab.Cluster(n=5, flags=["--memory-mib", "512"]) as c, ThreadPoolExecutor() as pool:
     c.whole(), c.start(5, prefix=["setpriv", "--regid", "4242", "--clear-groups"]), c.wait(5), c.whole()
-    insert = lambda: lab.must(c.connect(), f"INSERT INTO events VALUES ('{datetime.now(UTC).replace(tzinfo=None)}')")
-    lab.must(c.connect(), "CREATE TABLE events (sent timestamp)"), insert()
+    insert = lambda: lab.must(c.connect(), f"INSERT INTO events VALUES ('{datetime.now(UTC)}')")
+    lab.must(c.connect(), "CREATE TABLE events (sent timestamptz)"), insert()
     lab.must(c.connect(5), "BACKUP TO 's3://bucket/control'"), insert()
     store.before = cut_off
     backup = pool.submit(c.sql, 5, "BACKUP TO 's3://bucket/nightly'")

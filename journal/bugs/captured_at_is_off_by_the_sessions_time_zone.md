@@ -1,6 +1,6 @@
 # In a session that is not in UTC, a capture or a backup of a moment ago is hours old, or in the future
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ hours of rows. JDBC sends its zone unasked, so such a query was right under 0.5.
 **Cause.** `captured_at` (and the `last` of `whatif.reruns`) and `taken_at` (`listed_fields` in crates/load/src/backup/mod.rs) are instants in UTC, typed
 `timestamp`.
 
-**Fix.** None yet.
+**Fix.** [That of its twin](captured_at_is_hours_off_in_a_time_zone.md).
 
-**Test.** `bugs/open/wrong/captured_at_is_off_by_the_sessions_time_zone.py`, which is expected to fail.
+**Test.** `bugs/mended/captured_at_is_hours_off_in_a_time_zone.py`.
+
+**Cost.** None.

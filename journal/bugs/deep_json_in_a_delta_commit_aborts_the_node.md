@@ -1,6 +1,6 @@
 # A Delta commit of 600 kB, with lists nested 300,000 deep where a number belongs, aborts the node that reads it
 
-State: open
+State: mended
 Class: crash
 Found by: a tester of the fixes of files and rights (a model)
 
@@ -9,6 +9,8 @@ Found by: a tester of the fixes of files and rights (a model)
 **Cause.** `read_json_files` (crates/lake/src/formats/delta/engine.rs) hands commits to arrow-json. That parses without recursion, but `Tape::serialize`
 recurses to quote a value of the wrong type in its error.
 
-**Fix.** None yet.
+**Fix.** The store that hands the log to the kernel counts the brackets of each JSON file as it passes, and fails past 256 levels.
 
-**Test.** `bugs/long/crash/deep_json_in_a_delta_commit_aborts_the_node.py`, which is expected to fail.
+**Test.** `a_commit_that_is_nested_deep_is_an_error` in `lake`.
+
+**Cost.** One more pass over each commit's bytes.

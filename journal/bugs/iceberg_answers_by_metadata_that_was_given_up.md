@@ -1,6 +1,6 @@
 # After a catalog's table is set back to earlier metadata and altered anew, a node answers by the columns of the commit that was given up
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,9 @@ with 5, under the same schema id. The catalog names that file. A node that had r
 **Cause.** crates/lake/src/formats/iceberg/mod.rs, `identity`, is only the uuid and two ids, and crates/lake/src/lakes.rs, `read_in`, reuses a reading of the
 same identity.
 
-**Fix.** None yet.
+**Fix.** A snapshot is known by its manifest list's path and the content of its schema.
 
-**Test.** `bugs/open/wrong/iceberg_answers_by_metadata_that_was_given_up.py`, which is expected to fail.
+**Test.** `bugs/mended/iceberg_answers_by_metadata_that_was_given_up.py`.
+
+**Cost.** A capture of an Iceberg table is `stale` once after the upgrade, since it recorded the former fingerprint. To keep both fingerprints was rejected: the
+capture of a table that was set back would have stayed current.

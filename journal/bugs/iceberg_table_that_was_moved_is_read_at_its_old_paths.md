@@ -1,6 +1,6 @@
 # After an Iceberg table is moved to another folder, a node that has read it goes on reading the old files, and fails for good once they are deleted
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ metadata, and the node reads that. But every query gets 58P01 for the old file, 
 **Cause.** crates/lake/src/formats/iceberg/mod.rs, `identity`, has no path in it, and crates/lake/src/lakes.rs, `read_in`, reuses a reading of the same
 identity.
 
-**Fix.** None yet.
+**Fix.** A snapshot is known by its manifest list's path and the content of its schema.
 
-**Test.** `bugs/open/refused/iceberg_table_that_was_moved_is_read_at_its_old_paths.py`, which is expected to fail.
+**Test.** `bugs/mended/iceberg_table_that_was_moved_is_read_at_its_old_paths.py`.
+
+**Cost.** [As for its twin](iceberg_answers_by_metadata_that_was_given_up.md).

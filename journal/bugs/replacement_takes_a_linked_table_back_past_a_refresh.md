@@ -1,6 +1,6 @@
 # A slow CREATE OR REPLACE CAPTURE undoes an acknowledged REFRESH, for a table that the capture pins for a foreign key
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ replacement starts again, and all is well.
 
 **Cause.** `has_passed` in capture/src/commit.rs compares `origin.tables`, and not `origin.constraints.linked`.
 
-**Fix.** None yet.
+**Fix.** `Origin::pinned` lists all versions that a capture stands for. Staleness, the schedule, the lag and the commit of a replacement go by it.
 
-**Test.** `bugs/long/wrong/replacement_takes_a_linked_table_back_past_a_refresh.py`, which is expected to fail.
+**Test.** `bugs/mended/replacement_takes_a_linked_table_back_past_a_refresh.py`.
+
+**Cost.** None.

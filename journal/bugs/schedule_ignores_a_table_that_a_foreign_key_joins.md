@@ -1,6 +1,6 @@
 # A capture with REFRESH EVERY stays stale for good after a write to a table that it pins for a foreign key, and judges scenarios by that table's old rows
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -10,6 +10,8 @@ contract is answered, where PostgreSQL gives 23503, and deleting one whose last 
 **Cause.** `refresh_if_due` in session/src/upkeep.rs looks at `origin.tables`, and watches their names. The listing's `stale` also looks at
 `origin.constraints.linked`.
 
-**Fix.** None yet.
+**Fix.** `Origin::pinned` lists all versions that a capture stands for. Staleness, the schedule, the lag and the commit of a replacement go by it.
 
-**Test.** `bugs/long/wrong/schedule_ignores_a_table_that_a_foreign_key_joins.py`, which is expected to fail.
+**Test.** `bugs/mended/schedule_ignores_a_table_that_a_foreign_key_joins.py`.
+
+**Cost.** A scheduled capture is refreshed after writes to those tables too.

@@ -1,6 +1,6 @@
 # A capture with REFRESH EVERY '1 second' stays stale for good once a table that a foreign key joins to its own is written
 
-State: open
+State: mended
 Class: faults
 Found by: a tester of 0.6 (a model)
 
@@ -8,6 +8,8 @@ Found by: a tester of 0.6 (a model)
 
 **Cause.** the schedule (session/src/upkeep.rs, `is_due`) looks only at `origin.tables`, while `stale` also goes by `origin.constraints.linked`.
 
-**Fix.** None yet.
+**Fix.** [That of its twin](schedule_ignores_a_table_that_a_foreign_key_joins.md).
 
-**Test.** `bugs/long/faults/schedule_ignores_a_table_that_a_foreign_key_pins.py`, which is expected to fail.
+**Test.** `bugs/mended/schedule_ignores_a_table_that_a_foreign_key_joins.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # `SERIALIZABLE` forgets the check of a write that a later write undid
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester (a model) of the fixes to writes
 
@@ -8,6 +8,9 @@ Found by: a tester (a model) of the fixes to writes
 
 **Cause.** [What a check has read](serializable_forgets_what_a_constraint_has_read.md) counts only after a rollback, and the commit checks only the transaction's net change.
 
-**Fix.** None yet. An `ALTER TABLE` that is rolled back, which the same tester found, now counts as a read of its table.
+**Fix.** When a transaction writes to a table again, and has read that table's rows or leaves it fewer, all that its checks have read counts as read. Two plain
+inserts still conflict with nothing.
 
-**Test.** `bugs/open/wrong/serializable_forgets_the_check_of_a_write_that_another_undid.py`, which is expected to fail.
+**Test.** `transactions::a_serializable_transaction_has_read_what_decided_a_constraint_for_it` in `session`.
+
+**Cost.** More `40001` under `SERIALIZABLE` for transactions that write one table twice.

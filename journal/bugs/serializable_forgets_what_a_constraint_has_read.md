@@ -12,4 +12,4 @@ Found by: a tester of 0.6 (a model)
 
 **Test.** `transactions::a_serializable_transaction_has_read_what_decided_a_constraint_for_it` in `session`.
 
-**Cost.** More `40001` for transactions that roll back to a savepoint. A write that a later one undoes is [still forgotten](serializable_forgets_the_check_of_a_write_that_another_undid.md).
+**Cost.** More `40001` for transactions that roll back to a savepoint. A write that a later one undoes was [forgotten for longer](serializable_forgets_the_check_of_a_write_that_another_undid.md).

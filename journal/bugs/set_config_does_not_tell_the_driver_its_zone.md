@@ -1,6 +1,6 @@
 # After set_config('TimeZone', …), as Django sends it, a driver goes on showing instants in the former zone, and so on another day
 
-State: open
+State: mended
 Class: wrong
 Found by: a tester of 0.6 (a model)
 
@@ -9,6 +9,8 @@ April.
 
 **Cause.** crates/server/src/wire/connection.rs sets `is_report_due` only for `Outcome::Done`: not for a statement with rows, nor for an error.
 
-**Fix.** None yet.
+**Fix.** The reported settings are compared before every `ReadyForQuery`. The flag that tried to tell when that was needed is gone.
 
-**Test.** `bugs/open/wrong/set_config_does_not_tell_the_driver_its_zone.py`, which is expected to fail.
+**Test.** `bugs/mended/set_config_does_not_tell_the_driver_its_zone.py`.
+
+**Cost.** Nine look-ups a statement. Not measured.
