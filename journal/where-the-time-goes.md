@@ -175,3 +175,14 @@ The [24](../scale/results/24-4f2b0572) ran for 180 s at 4f2b0572 (seed 19060195)
 The rerun of `with_demand` was cancelled there after 278 s, where 24 machines take 27, and the machines were given back before the last few kinds' turn. The rerun of `who_calls_whom` took 47 to 50 s against 3.0 to 3.3, so a join off the key grows 15 times where 3 is the aim.
 
 1,000 machines were not run, since 200 have not passed.
+
+## The fourth question for machines
+
+The third run left three things unmeasured, and the next changes need a table to start from. So 24 machines run the same hour again, at acc4744c:
+
+1. Where does the time go now, before and after a rack's loss?
+2. After the loss, which nodes lead how many shards, and how long do they go without circuits? What do upkeep and repair take, why is work refused or late, and why is `whatif.health` slow?
+3. What are `with_demand`'s rounds, what does its coordinator do alone, and which part grows with the cluster?
+4. Why does a join off the key take 15 times as long on 200 machines as on 24? If 24 cannot tell, 64 of one core run only that, since rows make two hops from 49 on.
+
+One machine holds five full-sized nodes. The loss of one of those is no rack's, and they have no links.

@@ -5,6 +5,8 @@
     python -m scale.hour run HOST:PORT,… --calls N --out OUT && whatif-bench report OUT/*.csv
     python -m scale.hour rerun HOST:PORT,… --calls N --out OUT
 
+The brief's own day is a `run` with `--analysts 40 --thinking-s 60 --burst 0 --quotes-a-second 0 --programs-a-second 0`.
+
 It signs in by psql's usual environment. `run` exits with 1 if a quote was wrong, or none could be judged, and `rerun` if a scenario was not shown to be right.
 """
 
@@ -30,7 +32,6 @@ from .judge import judge, judged_rows
 from .rerun import rerun
 from .traffic import at_random, send
 
-THINKING_S = 10
 BURST_EVERY_S = 30
 #: For signing in.
 LEAD_S = 10
@@ -48,7 +49,8 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--calls", type=int, required=True, help="how many the tables begin with")
     parser.add_argument("--without", nargs="*", default=[], help="captures of scale/tariffs.toml to leave out")
     parser.add_argument("--out", type=Path, default=Path("target/hour"))
-    defaults = {"copies": 5, "seconds": 600, "analysts": 400, "burst": 40, "quotes-a-second": 200,
+    parser.add_argument("--after", type=Path, nargs="*", default=[], help="for `rerun`: the OUT of each earlier run, in order")
+    defaults = {"copies": 5, "seconds": 600, "analysts": 400, "thinking-s": 10, "burst": 40, "quotes-a-second": 200,
                 "programs-a-second": 50, "calls-a-minute": 200_000, "seed": time.time_ns() % 10**9}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
@@ -83,7 +85,7 @@ def run(business: Business, connection: psycopg.Connection, args: argparse.Names
     print(f"seed {args.seed}, from {time.strftime('%T', time.gmtime(start))}; for a loss, {loss}", flush=True)
 
     bursts = list(range(BURST_EVERY_S // 2, args.seconds, BURST_EVERY_S)) * args.burst
-    people = [*at_random(rng, args.analysts / THINKING_S, args.seconds), *bursts]
+    people = [*at_random(rng, args.analysts / args.thinking_s, args.seconds), *bursts]
     kinds = [
         ("people", business.person, people, args.analysts + args.burst),
         ("quotes", business.quote, at_random(rng, args.quotes_a_second, args.seconds), args.quotes_a_second // 2),
@@ -104,7 +106,7 @@ def run(business: Business, connection: psycopg.Connection, args: argparse.Names
     (args.out / PLANNED).write_bytes(pickle.dumps(planned))
     judged, wrong = judge(rows, planned, args.out, rng)
     print(*wrong, f"{judged} quotes were held to DuckDB, and {len(wrong)} were wrong.", sep="\n")
-    return judged > 0 and not wrong and not any(process.exitcode for process in processes)
+    return (judged > 0 or not args.quotes_a_second) and not wrong and not any(process.exitcode for process in processes)
 
 
 def play(job: Callable[[], Coroutine[Any, Any, None]]) -> None:
@@ -120,7 +122,8 @@ def main() -> None:
         elif args.step == "alone":
             alone(business, connection, Random(args.seed), args.out)
         elif args.step == "rerun":
-            sys.exit(not rerun(business, connection, pickle.loads((args.out / PLANNED).read_bytes()), args.out))
+            runs = {out: pickle.loads((out / PLANNED).read_bytes()) for out in [*args.after, args.out]}
+            sys.exit(not rerun(business, connection, runs))
         elif not run(business, connection, args):
             sys.exit(1)
 

@@ -36,7 +36,8 @@ class Answer:
         """After how many batches it may have been right. Where a batch's marker is among its rows, that tells."""
         if self.capture not in FOLLOWING:
             return range(1)
-        allowed = Versions(out, self.capture, planned).between(self.sent, self.answered)
+        own, earlier = Versions(out, self.capture, planned).between(self.sent, self.answered), planned[0].number
+        allowed = range(earlier + own.start, earlier + own.stop)
         days = [date.fromisoformat(cell) for row in self.rows for cell in row if DATE.fullmatch(cell)]
         marked = max(map(marker_of, days), default=-1) + 1
         return range(marked, marked + 1) if marked and marked in allowed else allowed
@@ -60,28 +61,29 @@ def rows_of_query(connection: psycopg.Connection, capture: Capture, statements: 
     return as_texts(connection.execute(f"{changes} {capture.fill(capture.query, statements)}").fetchall())
 
 
-def rerun(business: Business, connection: psycopg.Connection, planned: list[Batch], out: Path) -> bool:
-    """Whether all were shown to be right."""
-    if planned[0].number:
-        raise SystemExit("Only the first run after `setup` can be rerun.")
+def rerun(business: Business, connection: psycopg.Connection, runs: dict[Path, list[Batch]]) -> bool:
+    """Whether all were shown to be right. `runs` has each one's folder and batches."""
+    planned = [batch for batches in runs.values() for batch in batches]
+    if [batch.number for batch in planned] != list(range(len(planned))):
+        raise SystemExit("Name every earlier run since `setup` with `--after`.")
     for statement in [f"CREATE SCHEMA {SCHEMA}", f"SET search_path = {SCHEMA}", *dict(business.tables()).values()]:
         connection.execute(statement)
     captures = {it.name: it for it in business.captures}
-    unproven = {it.name: (it, it.versions(out, planned)) for it in slowest_of_each_kind(out)}
+    unproven = {f"{out.name}/{it.name}": (it, it.versions(out, batches)) for out, batches in runs.items() for it in slowest_of_each_kind(out)}
     count = len(unproven)
     for applied in range(max(versions.stop for _, versions in unproven.values())):
         if applied:
             take(connection, planned[applied - 1])
-        for answer in [answer for answer, versions in unproven.values() if applied in versions]:
+        for name, answer in [(name, answer) for name, (answer, versions) in unproven.items() if applied in versions]:
             began = time.monotonic()
             try:
                 right = rows_of_query(connection, captures[answer.capture], answer.statements)
                 outcome = "equal" if right == answer.rows else "DIFFERENT"
             except psycopg.Error as error:
                 outcome = f"not rerun: {error.sqlstate}"
-            print(f"{answer.name:48} after {applied:2} batches, {len(answer.rows):5} rows: {outcome} "
+            print(f"{name:52} after {applied:2} batches, {len(answer.rows):5} rows: {outcome} "
                   f"({time.monotonic() - began:.1f} s)", flush=True)
             if outcome == "equal":
-                del unproven[answer.name]
+                del unproven[name]
     print(f"{count} kinds of scenario were held to a rerun, and {len(unproven)} were not shown to be right.", *unproven)
     return not unproven

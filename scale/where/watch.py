@@ -15,7 +15,7 @@ TICK_MS = 1000 // os.sysconf("SC_CLK_TCK")
 #: The scheduler's threads. The others move bytes, keep timers and wait for the disk.
 POOLS = ["interactive", "scan", "upkeep", "bulk"]
 MACHINE = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
-COLUMNS = [*MACHINE, *POOLS, "runtime", "runnable", "sent_kb", "read_kb", "written_kb", "resident_mb", "loop_us"]
+COLUMNS = [*MACHINE, *POOLS, "runtime", "runnable", "sent_kb", "received_kb", "read_kb", "written_kb", "resident_mb", "loop_us"]
 
 
 def loop_us() -> int:
@@ -51,8 +51,8 @@ def machine() -> dict[str, int]:
     ticks = Path("/proc/stat").read_text().split()[1:]
     links = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     # A tunnel's bytes pass two interfaces.
-    sent = max((int(link[9]) for link in links if link[0] != "lo"), default=0)
-    return {name: int(count) * TICK_MS for name, count in zip(MACHINE, ticks, strict=False)} | {"sent_kb": sent >> 10}
+    sent, received = (max((int(link[at]) for link in links if link[0] != "lo"), default=0) >> 10 for at in (9, 1))
+    return {name: int(count) * TICK_MS for name, count in zip(MACHINE, ticks, strict=False)} | {"sent_kb": sent, "received_kb": received}
 
 
 def node(process: Path) -> dict[str, int]:
