@@ -186,3 +186,85 @@ The third run left three things unmeasured, and the next changes need a table to
 4. Why does a join off the key take 15 times as long on 200 machines as on 24? If 24 cannot tell, 64 of one core run only that, since rows make two hops from 49 on.
 
 One machine holds five full-sized nodes. The loss of one of those is no rack's, and they have no links.
+
+## The fourth run
+
+[The hour ran twice](../scale/results/24-acc4744c) on the same 24 machines, which had AVX-512, each time on new nodes and for 180 s (seed 19060195). A rack with a voter was cut off after 87 and 84 s.
+The first run was profiled, and asked for health about every 3 s. The second had neither, but for three nodes' stacks after the loss. **Both are worse than the third run.** These are other machines, so that does not show that the program is slower.
+
+| In time, before the loss; after | Everyday | Quotes | Programs | Others | Tariffs | A person's longest wait | Until shown, at most |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| First | 89%; 80% | 99%; 94% | 75%; 30% | 79%; 57% | 84%; 66% | 4.5 s; 5.0 s | 30 s; 59 s |
+| Second | 88%; 81% | 96%; 90% | 59%; 35% | 73%; 59% | 77%; 67% | 5.1 s; 5.9 s | 28 s; 32 s |
+
+The same seed on the same machines differs by 16 points of programs. So one run shows only a large gain, and the shares of the cores are the steadier figure. The limits are counted as for the gate's run.
+
+| The first run; the second. In ms | Refused | Limit | Typical, of the answered | Half have the request | Half are done | 90% are | The last is | The median holder took |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| **Before the loss:** programs | 24%; 41% | 5 | 184; 233 | 10; 11 | 25; 26 | 78; 121 | 167; 231 | 10; 11 |
+| Larkspur's others | 1%; 1% | 20 | 128; 158 | 19; 24 | 62; 67 | 112; 135 | 176; 211 | 32; 34 |
+| The tariffs' | 3%; 5% | 20 | 179; 286 | 15; 17 | 89; 92 | 197; 267 | 264; 425 | 52; 58 |
+| **After it:** programs | 67%; 63% | 5 | 287; 314 | 11; 12 | 40; 52 | 237; 241 | 270; 286 | 16; 18 |
+| Larkspur's others | 3%; 5% | 20 | 221; 225 | 25; 22 | 103; 81 | 250; 190 | 304; 241 | 51; 39 |
+| The tariffs' | 11%; 10% | 20 | 347; 358 | 17; 15 | 258; 160 | 412; 391 | 537; 519 | 86; 78 |
+
+| The mean machine that is left, % of its cores | Everyday work | Scans | Upkeep | Messages and files | The kernel and tunnels | Stolen | Idle | Written, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before the loss | 6; 5 | 37; 39 | 12; 12 | 8; 8 | 11; 10 | 3; 5 | 23; 19 | 0.6; 0.6 |
+| From 5 to 22 s after it | 4; 4 | **25; 32** | 9; 7 | **16; 15** | **16; 15** | 5; 8 | 24; 19 | **13; 12** |
+| All the time after it | 5; 5 | 34; 35 | 8; 10 | 14; 12 | 15; 13 | 4; 7 | 21; 18 | 7.5; 7.3 |
+
+Before the loss, the machine that was last most often was so in a fifth of the statements. In the first run that was the one from which most was stolen, 19%.
+In the first run 131 quotes equalled DuckDB's, and 44 kinds of scenario their reruns. A 45th answer, with one digit changed, was found out. In the second only the quotes were checked, and they were right.
+
+### After the loss
+
+**The guess was that holders lack circuits. They do only briefly.** [Node by node](../scale/results/24-acc4744c/first/after-loss.md), from the first run:
+
+| Seconds after | What happens |
+|--:|---|
+| 0 | Nine shards pass to eight nodes. Those have the heavy captures' circuits after 5 to 20 s, and a program costs them 2.5 to 3.5 ms instead of 1.7. From 10 s on, about 2% of the runs of shards or fewer lack a circuit that is due. |
+| 5 to 22 | The nodes are only down, and repair has counted no byte. Yet each node takes in 210 MB. The stacks have `have_copied` and `part_around`, so by reading these are copies of superseded versions (`secure_being_read`). That was not switched off to prove it. |
+| 22 | They are lost, and the map is balanced. 17 of 21 nodes get another count of shards to lead, from 3 to 6. For 30 s a fifth of first requests are declined. Circuits are built again: 164 are evicted in the first minute, and none in the one before. |
+| 22 to 90 | Repair brings 390 MB a node, at first at 14 MB/s. Its threads have no niceness, and each MB/s takes about 0.8% of the cores. |
+
+So copying takes a sixth of the machines or more just when they have a seventh more to do. People then ask 1.4 to 2.3 of the gate's time, and nearly all programs are refused from 15 to 50 s.
+Stand-ins were 13% of the runs before the loss and 21% after it. Terms were read again at 20 MB/s a node throughout.
+
+**`whatif.health`** took 0.02 s on the idle cluster. After the loss it took up to 2.3 s under load, and 0.3 to 0.6 s even when all was idle and whole again, at 45 ms of every node's processor.
+An audit looks at each of 1,900 files, and one that misses a copy starts a survey. By reading, all audits are made again if the map has changed meanwhile. The 10 s of 200 machines did not show on 24.
+
+### `with_demand`
+
+[Alone](../scale/results/24-acc4744c/with-demand-and-join.txt) it takes 0.2 to 0.4 s, and a first request no more. In the hour the typical one took 0.8 s before the loss, and 2.3 to 2.6 after it.
+
+| Step | Where | ms | Rows that it gives |
+|---|---|--:|--:|
+| Count by bucket | all holders | 50 to 85 | 240,000 to 300,000 |
+| Find the buckets | the coordinator | 16 to 52 | 115, from 20,000 merged |
+| Count the values in those | all holders | 65 to 110 | 67,000 to 87,000 |
+| Find the percentiles | the coordinator | 7 to 24 | 115 |
+| Add up the bills | all holders | 36 to 66 | 3,000 |
+
+- **What grows is what the coordinator takes in:** 9.8 MB and about 0.2 s of its processor for a request. Each holder sends 11,000 counts for its 50,000 bills. In proportion that is 82 MB on 200 machines, less what relays merge.
+- **Its rerun asks one shard at a time, in the whole cluster.** Two passes of 96 shards at 170 ms make its 35 s, and the machines are 90% idle. The third pass asks all at once, and takes 0.5 s. With 800 shards the two would take 272 s.
+  By reading, `ShardTask::waves` goes by an estimate of the groups that is far too high, and a wave never widens.
+
+### A join off the key
+
+**The 15 times is first of all another plan.** With 24 machines the customers are under `gather_limit_rows`, so they are copied and no call moves. With 200 all calls are shuffled. Here the called side had the 10 million rows of the latter, but for the first line.
+
+| `who_calls_whom` | Machines | s | Sent by a node, MB | Idle: the mean machine; the least |
+|---|---|--:|--:|--:|
+| 1.2 million customers, copied | 24 of two cores | 4.0, 3.3 | 20 | 65%; 33% |
+| Shuffled | the same | 15 | 410 | 39%; 14% |
+| … while half of one machine was stolen | the same | 31 | 410 | 65%; 5% |
+| … in one hop | [48 of one core](../scale/results/48-acc4744c) | 52, 51 | 430 | 43%; 6% |
+| … in two hops | [64 of one core](../scale/results/64-acc4744c), with those | 44, 39 | 570 | 45%; 12% |
+| Copied all the same | 24 | over 60 | | 83% |
+| Aggregated before the join, by hand | 24 | 15 | | |
+| **Only the customers that were called are copied,** by hand | 24; 48; 64 | **1.1; 1.7; 4.1** | | |
+
+- Two hops were the guess, and they were the quicker. Nor is it skew: the most called of 9,997 numbers has 0.07% of the calls.
+- A shuffle goes at the pace of its slowest machine. It has four rounds, and a node sends 1,900 parcels of about 110 kB on 24 machines. Each round's rows are then written with three copies, which is half of the bytes there.
+- The last line gains so much since the generated calls go to only 10,000 numbers. Real ones would not.
