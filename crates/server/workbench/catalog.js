@@ -1,5 +1,6 @@
 // What exists: the tables, captures and named scenarios that the user may see, and what a capture is made of.
 import { records, run, runCompared } from "./api.js";
+import { listedName, readHomes } from "./keys.js";
 import { isFigure, isId, isInteger, isMeasure, quote, string } from "./sql.js";
 
 const SAMPLE_ROWS = 10_000;
@@ -13,10 +14,7 @@ export async function readCatalog() {
   const captures = await list("captures");
   const [tables, scenarios, columns] = await Promise.all([list("tables"), list("scenarios"), run(COLUMNS)]);
   const { user } = captures;
-  // The system views leave out `public.`, and put any other schema before a dot.
-  const columnsOf = Map.groupBy(columns.rows, ([schema, table]) =>
-    schema === "public" ? table : `${schema}.${table}`,
-  );
+  const columnsOf = Map.groupBy(columns.rows, ([schema, table]) => listedName(schema, table));
   function relation(name) {
     const [schema, table] = columnsOf.get(name)?.[0] ?? (name.includes(".") ? name.split(/\.(.*)/s) : ["public", name]);
     const isBare = schema === "public" && !columnsOf.has(`${user}.${table}`);
@@ -51,58 +49,50 @@ export async function describe(capture, catalog) {
     ({ role, type }) => role === "key" || !isFigure(type) || (role === "stored" && isInteger(type)),
   );
   const counts = ["count(*)", ...keys.map(({ name }) => `count(DISTINCT ${quote(name)})`)];
-  const [description, sample] = await Promise.all([
+  const tables = tablesIn(capture.definition ?? "", catalog);
+  const [homeOf, description, sample] = await Promise.all([
+    readHomes(capture.definition ?? "", tables),
     run(`DESCRIBE CAPTURE ${capture.relation}`),
     // Only the first choice of pivots rests on it, and a scenario may be just what mends a baseline that fails.
     run(`SELECT ${counts} FROM (SELECT * FROM ${capture.relation} LIMIT ${SAMPLE_ROWS}) AS sample`).catch(() => null),
   ]);
-  const tables = tablesIn(capture.definition ?? "", catalog);
   return {
     columns,
     tables,
     keys: keys.map((key, index) => ({ ...key, distinct: Number(sample?.rows[0][index + 1] ?? 0) })),
     measures: columns.filter(isMeasure),
-    classes: classesOf(description, tables, catalog, capture),
+    classes: classesOf(description, homeOf, catalog, capture),
   };
 }
 
 /** A table's rows as the capture has them, as an item of `FROM`. All figures rest on those, and not on today's. */
 export const asCaptured = (capture, table) => `sources(${string(capture.relation)}, ${string(table.relation)})`;
 
-function classesOf(description, tables, catalog, capture) {
+function classesOf(description, homeOf, catalog, capture) {
   return [...Map.groupBy(records(description), (row) => row.class)].map(([text, rows]) => {
     const { action, table, scope } = rows[0];
     const relation = table && catalog.relation(table);
-    const described = (row) => columnOf(row, relation, tables, capture);
+    const own = catalog.tables.find((known) => known.relation === relation) ?? { name: table, relation };
+    const described = (row) => columnOf(row, own, homeOf(relation, row.column), capture);
     const columns = rows.filter((row) => row.column !== null).map(described);
     const [set, by] = ["set", "by"].map((use) => columns.filter((column) => column.use === use));
     return { text, action, table, relation, scope, set, by };
   });
 }
 
-/** The names that the definition sets equal to this one, as `id` in `c.plan = p.id`. */
-function equatedWith(name, definition) {
-  const pairs = [...definition.toLowerCase().matchAll(/(\w+)"?\s*=\s*(?:"?\w+"?\.)*"?(\w+)/g)];
-  return pairs.flatMap(([, a, b]) => (a === name.toLowerCase() ? b : b === name.toLowerCase() ? a : []));
-}
-
 /**
- * An integer that links tables gets a list of values for its control, and no slider. They are those of its `home`, the
- * smallest of those tables, where the column has the name `homeName`. No figure rests on this.
+ * An integer that links tables gets a list of values for its control, and no slider. They are those of its `home`, where
+ * the column has the name `homeName`.
  */
-function columnOf(row, relation, tables, capture) {
-  const name = row.column;
-  const names = [name, ...equatedWith(name, capture.definition ?? "")];
-  const nameIn = ({ columns }) => names.find((own) => columns.some((column) => column.name === own));
-  const holders = relation ? tables.filter(nameIn) : [];
+function columnOf(row, own, linked, capture) {
+  const [name, { relation }] = [row.column, own];
   const hasDomain =
     row.use === "set" &&
     row.values &&
     (row.action === "set" || row.class.toLowerCase().includes(`${quote(name)} in (`));
-  const isKey = Boolean(relation) && isInteger(row.type) && (holders.length > 1 || isId({ ...row, name }));
-  const table = isKey && holders.length ? holders.at(-1) : { name: row.table, relation };
+  const isKey = Boolean(relation) && isInteger(row.type) && (Boolean(linked) || isId({ ...row, name }));
+  const { table, name: homeName } = (isKey && linked) || { table: own, name };
   const home = { ...table, rows: relation && asCaptured(capture, table) };
-  const homeName = home.columns && nameIn(home);
   const values = row.values && JSON.parse(row.values);
   return { ...row, name, hasDomain, isKey, home, homeName, values, round: capture.captured_at };
 }

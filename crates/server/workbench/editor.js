@@ -59,8 +59,11 @@ export function Editor({ label, text, catalog, error, onEdit, onRun }) {
     return () => view.current.destroy();
   }, []);
   useLayoutEffect(() => {
-    const { doc } = view.current.state;
-    if (doc.toString() !== text) view.current.dispatch({ changes: { from: 0, to: doc.length, insert: text } });
+    const shown = view.current.state.doc.toString();
+    // What is alike at the start stays, and so does a cursor there.
+    let from = 0;
+    while (from < shown.length && shown[from] === text[from]) from++;
+    if (shown !== text) view.current.dispatch({ changes: { from, to: shown.length, insert: text.slice(from) } });
   }, [text]);
   useLayoutEffect(() => {
     const { state } = view.current;

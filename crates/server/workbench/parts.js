@@ -2,7 +2,7 @@
 import { useAction, useSql, useTicks } from "./api.js";
 import { amount, change, grouped, tone } from "./decimal.js";
 import { isFigure } from "./sql.js";
-import { Papa, html, useEffect, useRef, useState } from "./vendor/libraries.js";
+import { Papa, html, useEffect, useLayoutEffect, useRef, useState } from "./vendor/libraries.js";
 
 const PROGRESS_MS = 400;
 
@@ -66,6 +66,8 @@ export const named = (things) => things.map(({ name }) => [name, name]);
 /** Tells of its text on Enter or on being left. Until then, redrawing the page does not disturb the typing. */
 export function Field({ label, value = "", onChange, ...rest }) {
   const [typed, setTyped] = useState(null);
+  // Typing that ends where it began is no change, and must not hide a value that comes later.
+  useLayoutEffect(() => setTyped(null), [value]);
   return html`<input
     type="text"
     aria-label=${label}

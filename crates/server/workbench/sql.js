@@ -16,20 +16,25 @@ export const operators = Object.keys(OPERATORS);
 export const quote = (name) =>
   /^[a-z_][a-z0-9_]*$/.test(name) && !RESERVED.has(name) ? name : `"${String(name).replaceAll('"', '""')}"`;
 
-export const isInteger = (type) => /^(smallint|integer|bigint)/.test(type);
-export const isNumber = (type) => isInteger(type) || type.startsWith("numeric");
+/** Whether a type is one of these, with any limit. An array or a range of one is not. */
+const isOneOf = (names) => (type) => new RegExp(`^(${names})(\\(.*\\))?( with(out)? time zone)?$`).test(type);
+
+export const isInteger = isOneOf("smallint|integer|bigint");
+export const isNumber = isOneOf("smallint|integer|bigint|numeric");
 /** How many places a number of this type is rounded to, if it is. */
 export function placesOf(type) {
-  const [isFixed, places = 0] = type.match(/^numeric\(\d+(?:,(\d+))?\)/) ?? [];
+  const [isFixed, places = 0] = type.match(/^numeric\(\d+(?:,(\d+))?\)$/) ?? [];
   return isInteger(type) || isFixed ? Number(places) : undefined;
 }
-export const isFloat = (type) => /^(real|double precision)/.test(type);
+export const isFloat = isOneOf("real|double precision");
 export const isFigure = (type) => isNumber(type) || isFloat(type);
 export const isId = ({ name, type }) => isInteger(type) && /(^|_)(id|key|code)$/.test(name);
 /** Whether a result's column can be added up. */
 export const isMeasure = (column) =>
   isFigure(column.type) && column.role !== "key" && !(column.role === "stored" && isId(column));
-export const isText = (type) => /^(text|char|varchar)/.test(type);
+export const isPadded = isOneOf("char|character|bpchar");
+export const isText = isOneOf("text|char|character|bpchar|varchar|character varying");
+export const isMoment = isOneOf("date|timestamp|timestamptz");
 export const isDecimal = (value) => /^-?\d+(\.\d+)?$/.test(value);
 export const isGiven = (value) => value !== undefined && value !== "";
 

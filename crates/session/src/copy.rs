@@ -14,9 +14,10 @@ use crate::{definition, query};
 
 const LINES_A_WRITE: usize = 1024;
 
-/// With `INFER`, it first creates the table if there is none.
+/// With `INFER` and files, it first creates the table if there is none.
 pub(crate) async fn from(call: &Call, loader: &Loader, scope: &Scope, copy: &CopyFrom) -> Result<Copying> {
-    if !copy.infers() || copy.options.format == Format::Binary || scope.stored.contains_key(&copy.table.text) {
+    let may_create = copy.infers() && copy.path.is_some() && copy.options.format != Format::Binary;
+    if !may_create || scope.stored.contains_key(&copy.table.text) {
         return load::copy(call, loader, scope, copy).await;
     }
     let (table, copy) = load::infer(call, loader, copy).await?;

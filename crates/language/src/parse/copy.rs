@@ -54,8 +54,8 @@ impl Reader<'_> {
             (true, false) => Reload::New,
             (false, false) => Reload::All,
         };
-        if path.is_none() && (given.infers || reload != Reload::All) {
-            return Err(Error::unsupported("INFER or NEW_FILES from STDIN").with_hint("Name a file or a folder."));
+        if path.is_none() && reload != Reload::All {
+            return Err(Error::unsupported("NEW_FILES from STDIN").with_hint("Name a file or a folder."));
         }
         let inferred = given.infers.then(|| self.storage(Default::default())).transpose()?;
         if given.infers {

@@ -14,7 +14,7 @@ macro_rules! files {
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = files!(
         "index.html" "icon.svg" "style.css" "vendor/libraries.css" "vendor/libraries.js"
-        "api.js" "app.js" "bench.js" "catalog.js" "chart.js" "cluster.js" "decimal.js" "editor.js" "parts.js" "picker.js"
+        "api.js" "app.js" "bench.js" "catalog.js" "chart.js" "cluster.js" "decimal.js" "editor.js" "keys.js" "parts.js" "picker.js"
         "sql.js" "tables.js"
         "data/compared.js" "data/pairs.js"
         "data/csv.js" "data/new-capture.js" "data/page.js" "data/parquet.js" "data/records.js" "data/upload.js"

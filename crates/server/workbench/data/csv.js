@@ -18,6 +18,9 @@ const PATTERNS = {
 const MARKS = { point: (value) => value, comma: (value) => value.replaceAll(".", "").replace(",", ".") };
 /** Whether its mark parts thousands or places, only other values can tell. */
 const EITHER = /^-?[1-9]\d{0,2}[.,]\d{3}$/;
+/** Where all are as long, they number parts or accounts. */
+const CODE = /^\d{1,3}(\.\d{3}){2,}$/;
+const UNLESS_A_ROW = "If it is a row, take HEADER out.";
 const LINES_A_PART = 10_000;
 
 function see(column, value) {
@@ -25,6 +28,7 @@ function see(column, value) {
   const fits = (type) => PATTERNS[type].test(value);
   column.values += 1;
   column.figures += /^[^\p{L}]*\d[^\p{L}]*$/u.test(value);
+  column.codeLength = CODE.test(value) && (column.codeLength ?? value.length) === value.length && value.length;
   if (column.types?.length === 0) return;
   column.types = (column.types ?? Object.keys(PATTERNS)).filter(fits);
   if (column.types.length === 0) column.culprit = value;
@@ -36,7 +40,7 @@ const marksOf = ({ types = [] }) => (types[0] in MARKS ? types.filter((type) => 
 
 /** A column that could have either mark has the one that the file's other columns show. */
 function markOf(column, columns, delimiter) {
-  const shown = new Set(columns.filter(({ showsItsMark }) => showsItsMark).flatMap(marksOf));
+  const shown = new Set(columns.filter(({ showsItsMark, codeLength }) => showsItsMark && !codeLength).flatMap(marksOf));
   // Where commas part the fields, one inside a field is as likely to part a list.
   const possible = marksOf(column).filter((mark) => mark === "point" || delimiter !== ",");
   if (column.showsItsMark || !column.doubtful) return possible[0];
@@ -46,7 +50,8 @@ function markOf(column, columns, delimiter) {
 
 /** A fraction gets no scale, which would round what a scenario makes of it: 10% off 0.5 would be 0.5. */
 function typed(column, columns, delimiter) {
-  const { name, types: [type = "text"] = [], doubtful, culprit, figures, values } = column;
+  const { name, types: [type = "text"] = [], doubtful, culprit, figures, values, codeLength } = column;
+  if (codeLength) return { name, type: "text", caution: `The column ${name} is text, because it may hold codes.` };
   const mark = type in MARKS && markOf(column, columns, delimiter);
   if (mark) return { name, type: "numeric", spelt: (value) => (PATTERNS[mark].test(value) ? MARKS[mark](value) : value) };
   if (type in MARKS) {
@@ -81,8 +86,11 @@ function doubtOfHeader(columns) {
     throw new Error("The first line is a title, or names no columns. Remove what stands above the header.");
   }
   const value = columns.find(({ name, types = [] }) => types.some((type) => PATTERNS[type].test(name)))?.name;
-  if (value) return `The first line has the value ${value}, and is taken for the header. If it is a row, take HEADER out.`;
-  return unnamed.length > 0 && "The first line has no name for some columns. If it is a title, remove it from the file.";
+  if (value) return `The first line has the value ${value}, and is taken for the header. ${UNLESS_A_ROW}`;
+  if (unnamed.length) return "The first line has no name for some columns. If it is a title, remove it from the file.";
+  // Only a word above numbers or dates shows that it is one.
+  const isShown = columns.some(({ name, types = [] }) => types.length > 0 && /\p{L}/u.test(name));
+  return !isShown && `The first line, which begins with “${columns[0].name}”, is taken for the header. ${UNLESS_A_ROW}`;
 }
 
 export async function readCsv(file) {
@@ -93,7 +101,10 @@ export async function readCsv(file) {
     else seen = cells.map((name) => ({ name, values: 0, figures: 0 }));
   });
   if (!seen) throw new Error("The file is empty.");
-  const columns = seen.map((column) => typed(column, seen, records.delimiter));
+  const all = structuredClone(seen);
+  all.forEach((column) => see(column, column.name));
+  const [columns, withFirstLine] = [seen, all].map((own) => own.map((column) => typed(column, own, records.delimiter)));
   const cautions = [doubtOfHeader(seen), ...columns.map(({ caution }) => caution)].filter(Boolean);
-  return { columns, cautions, options: "FORMAT csv, HEADER", dataFor: (...how) => plainly(records, ...how) };
+  const dataFor = (...how) => plainly(records, ...how);
+  return { columns, withFirstLine, cautions, options: "FORMAT csv, HEADER, INFER", dataFor };
 }

@@ -19,19 +19,38 @@ const nameOf = (text, otherwise) =>
 async function prepare(file) {
   const isParquet = (await file.slice(0, 4).text()) === "PAR1";
   const read = await (isParquet ? readParquet(file) : readCsv(file));
-  const { columns: found, options, cautions = [], dataFor = () => file } = read;
+  const { columns: found, withFirstLine = found, options, cautions = [], dataFor = () => file } = read;
   const table = quote(nameOf(file.name.replace(/\.[^.]*$/, ""), "upload"));
   // A Parquet file's columns are taken by name.
   const names = found.map(({ name }, index) => (isParquet ? name.toLowerCase() : nameOf(name, `column${index + 1}`)));
   const unique = (name, index) => (!isParquet && names.indexOf(name) < index ? `${name}_${index + 1}` : name);
-  const columns = found.map((column, index) => ({ ...column, name: unique(names[index], index) }));
+  const named = (all) => all.map((column, index) => ({ ...column, name: unique(names[index], index) }));
+  const columns = named(found);
+  const columnsUnder = (sql) => (hasHeader(sql) ? columns : named(withFirstLine));
   const list = columns.map(({ name, type }) => `  ${quote(name)} ${type}`);
   const distribution = file.size <= REPLICATED_BYTES_MAX ? " DISTRIBUTED REPLICATED" : "";
   return {
     sql: `CREATE TABLE ${table} (\n${list.join(",\n")}\n)${distribution};\nCOPY ${table} FROM STDIN (${options})`,
     cautions,
-    dataFor: (sql) => dataFor(asEdited(columns, sql), hasHeader(sql)),
+    follow: (before, after) => retyped(withOneName(before, after), columnsUnder(before), columnsUnder(after)),
+    dataFor: (sql) => dataFor(asEdited(columnsUnder(sql), sql), hasHeader(sql)),
   };
+}
+
+/** A table that is renamed is still the one that is loaded. */
+function withOneName(before, after) {
+  const [created, loaded] = [/\bCREATE TABLE (.*?) ?\($/im, /(?<=^COPY ).*?(?= FROM STDIN)/im];
+  const [old, name] = [before, after].map((sql) => sql.match(created)?.[1]);
+  return name === undefined ? after : after.replace(loaded, (own) => (own === old ? name : own));
+}
+
+/** The lines that still have the type which was proposed get the one that is now. */
+function retyped(sql, before, after) {
+  const retype = (place) => (own, type, comma) => (type === before[place]?.type ? ` ${after[place].type}${comma}` : own);
+  return sql
+    .split("\n")
+    .map((line, at) => line.replace(/ (\w+)(,?)$/, retype(at - 1)))
+    .join("\n");
 }
 
 /** A column that the analyst has made a text, under its name or on its line, is sent as the file spells it. */
@@ -77,7 +96,7 @@ export function Upload({ file, reload, onClose }) {
             label="The table's statements"
             text=${sql}
             error=${loading.error}
-            onEdit=${setEdited}
+            onEdit=${(text) => setEdited(preparing.result.follow(sql, text))}
             onRun=${load}
           />
         </div>`

@@ -2,9 +2,9 @@
 import { useSql } from "../api.js";
 import { asCaptured } from "../catalog.js";
 import { plainest } from "../decimal.js";
-import { Field, Labelled, named } from "../parts.js";
-import { isDecimal, isGiven, isNumber, quote, where } from "../sql.js";
-import { Papa, html } from "../vendor/libraries.js";
+import { Cautions, Field, Labelled, named } from "../parts.js";
+import { isDecimal, isGiven, isNumber, isPadded, quote, where } from "../sql.js";
+import { Papa, html, useState } from "../vendor/libraries.js";
 import { Rounding } from "./levers.js";
 import { isQuantity, namingColumn, noteOf, scopeOf } from "./steps.js";
 
@@ -48,6 +48,7 @@ function pastedEntries(pasted, { key, column }, isKnown, keys) {
 }
 
 export function Sheet({ step, line, edit, capture, round }) {
+  const [repeated, setRepeated] = useState(null);
   const rows = asCaptured(capture, line);
   const [key, column] = [step.key, step.column].map(quote);
   const filter = where([`${key} IS NOT NULL`, ...scopeOf(line)]);
@@ -56,7 +57,7 @@ export function Sheet({ step, line, edit, capture, round }) {
     round,
   );
   const type = line.by.find(({ name }) => name === step.key)?.type ?? "text";
-  const spelt = (own) => (isNumber(type) && isDecimal(own) ? plainest(own) : own);
+  const spelt = (own) => (isNumber(type) && isDecimal(own) ? plainest(own) : isPadded(type) ? own.replace(/ +$/, "") : own);
   const now = new Map(
     result?.rows.map(([own, least, most]) => [spelt(own), least === most ? least : `${least} to ${most}`]),
   );
@@ -69,8 +70,16 @@ export function Sheet({ step, line, edit, capture, round }) {
     const pasted = event.clipboardData.getData("text/plain").replace(/\r?\n$/, "");
     if (from !== undefined && !/[\t\n]/.test(pasted)) return;
     event.preventDefault();
-    enter(pastedEntries(pasted, step, (own) => now.has(spelt(own)), from !== undefined && keys.slice(from)));
+    const more = pastedEntries(pasted, step, (own) => now.has(spelt(own)), from !== undefined && keys.slice(from));
+    const values = new Map(more.map(([own, value]) => [spelt(own), value]));
+    const twice = more.find(([own, value]) => values.get(spelt(own)) !== value);
+    setRepeated(twice);
+    if (!twice) enter(more);
   }
+  const cautions = [
+    repeated && `Nothing was pasted, since ${step.key} ${repeated[0]} has more than one value.`,
+    now.size === ROWS_MAX && `Only the first ${ROWS_MAX} keys are listed. Paste a sheet to set others.`,
+  ];
   const row = (own, at) =>
     html`<tr key=${own}>
       <th>${own}</th>
@@ -115,6 +124,7 @@ export function Sheet({ step, line, edit, capture, round }) {
         </tbody>
       </table>
     </div>
+    <${Cautions} texts=${cautions.filter(Boolean)} />
     <${Rounding} column=${line.set.find(({ name }) => name === step.column)} values=${[...entries.values()]} />
     ${keys.length > 2 * ROWS_MAX && html`<p class="quiet">And ${keys.length - 2 * ROWS_MAX} more, which apply too.</p>`}
     <input

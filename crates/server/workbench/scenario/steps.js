@@ -5,7 +5,7 @@
 // - a `saved` scenario's `name`;
 // - or `typed` SQL, of which `sql` has been applied and `typing` not yet.
 import { fromDigits, scaleOf, toDigits } from "../decimal.js";
-import { conditionsOf, isDecimal, isGiven, isNumber, isText, literal, quote, string, where } from "../sql.js";
+import { conditionsOf, isDecimal, isGiven, isNumber, isPadded, isText, literal, quote, string, where } from "../sql.js";
 
 const NEW_LINE = "\n    ";
 
@@ -98,7 +98,9 @@ function sheetStatement(step, line) {
   if (!key || !column || !entries.length) return null;
   // From another country's spreadsheet, 1,500 is one and a half. As a string it is refused.
   const plain = (value, type) => (/^[-−]?\d+,\d{3}$/.test(value) ? string(value) : literal(value, type));
-  const typed = (value, { type }) => plain(value, type) + (isText(type) || isNumber(type) ? "" : `::${type}`);
+  // A text would count its spaces beside a `character`, and a cast to the column's own length would cut it.
+  const cast = (type) => (isPadded(type) ? "::bpchar" : isText(type) || isNumber(type) ? "" : `::${type}`);
+  const typed = (value, { type }) => plain(value, type) + cast(type);
   const rows = entries.map(([own, value]) => `(${typed(own, key)}, ${typed(value, column)})`);
   const filter = where([`${quote(key.name)} = sheet_key`, ...scopeOf(line)], NEW_LINE);
   const sheet = `(VALUES ${rows.join(", ")}) AS sheet (sheet_key, sheet_value)`;

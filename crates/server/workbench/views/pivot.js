@@ -2,7 +2,7 @@
 import { Plot, SERIES, colourOf } from "../chart.js";
 import { amount, change, sign, tone } from "../decimal.js";
 import { Labelled, Tick, Tile, Totals, named, toggled } from "../parts.js";
-import { equals, isInteger, quote, whatIf } from "../sql.js";
+import { equals, isInteger, isMoment, quote, whatIf } from "../sql.js";
 import { html } from "../vendor/libraries.js";
 import { VALUES_MAX, arrange, pivotQuestion } from "./cube.js";
 import { Amount, Change, View, keyText, nameOf } from "./view.js";
@@ -10,7 +10,7 @@ import { Amount, Change, View, keyText, nameOf } from "./view.js";
 /** The keys that the analyst chose; at first, those with few values, and time across. */
 function axesOf({ keys, draft }) {
   const few = keys.filter(({ type, distinct }) => !isInteger(type) && distinct <= 10 * VALUES_MAX.down);
-  const time = few.length > 1 && (few.find(({ type }) => /^(date|timestamp)/.test(type)) ?? few.at(-1));
+  const time = few.length > 1 && (few.find(({ type }) => isMoment(type)) ?? few.at(-1));
   const chosen = (name, first) => (name === undefined ? first : keys.find((key) => key.name === name)) || undefined;
   const down = chosen(draft.down, few.find((key) => key !== time) ?? keys[0]);
   const across = chosen(draft.across, time);

@@ -621,13 +621,13 @@ class Files(Workbench):
             self.click("Close")
 
     def test_a_column_that_is_made_a_text_keeps_its_dots(self):
-        self.offer("parts.csv", b"code;price\n100.200.300;1,50\n")
+        self.offer("parts.csv", b"code;price\n100.200.300;1,50\n1.200;2\n")
         statements = self.field("The table's statements")
         expect(statements).to_contain_text("code numeric")
         statements.fill(statements.inner_text().replace("code numeric", "code text"))
         self.click("Load")
-        self.expect_text("Loaded 1 row")
-        self.assertEqual(self.ask("SELECT code, price::text FROM parts"), [("100.200.300", "1.50")])
+        self.expect_text("Loaded 2 rows")
+        self.assertEqual(self.ask("SELECT code, price::text FROM parts ORDER BY 2"), [("100.200.300", "1.50"), ("1.200", "2")])
 
     def test_a_csv_file_that_cannot_be_read_for_certain_names_the_cause(self):
         for content, says in [
@@ -671,6 +671,10 @@ class Files(Workbench):
     def test_amounts_that_became_text_and_a_line_of_totals_are_told_of_as_text(self) -> None:
         self.offer("told.csv", b"plan,fee,units\na,9.90,1\nb,*/ <img src=nowhere>,2\nc,1,5\nTotal,,8\n")
         self.expect_text("The column fee is text because of the value “*/ <img src=nowhere>”")
+        self.click("Load")
+        expect(self.page.get_by_role("alert")).to_contain_text("row 4 is a total")
+        statements = self.field("The table's statements")
+        statements.fill(statements.inner_text().replace(", INFER", ""))
         self.click("Load")
         self.expect_text("if it is a total, it doubles every sum")
 

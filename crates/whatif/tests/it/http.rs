@@ -342,6 +342,11 @@ fn the_workbench_shows_one_version_of_what_changes_under_it() {
 }
 
 #[test]
+fn the_workbench_shows_and_stores_the_values_that_were_meant() {
+    in_a_browser("workbench_values.py");
+}
+
+#[test]
 fn a_request_tells_which_version_of_a_capture_it_has_seen() {
     let mut service = prepared_service();
     let http = Http::enable(&mut service, "127.0.0.1", &[]);
