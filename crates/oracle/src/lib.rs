@@ -31,6 +31,7 @@ port = 5432
 log_min_messages = fatal
 timezone = 'UTC'
 fsync = off
+autovacuum = off
 synchronous_commit = off
 full_page_writes = off
 jit = off
