@@ -35,10 +35,23 @@ pub(super) fn links(query: &Plan) -> BTreeSet<Link<'_>> {
     while let Plan::Keep { input, .. } | Plan::Extend { input, .. } = rows {
         rows = input;
     }
-    search.shown_order = matches!(rows, Plan::Sort { .. }).then(|| (rows, query.columns()));
+    search.shown_order = matches!(rows, Plan::Sort { .. }).then(|| (rows, made_of(query.columns(), rows.inputs()[0])));
     search.take_in(query);
     search.close();
     search.links
+}
+
+/// These columns, and those that the plan's topmost operators compute from them alone, as they do a sort's keys.
+fn made_of(columns: Vec<Column>, plan: &Plan) -> Vec<Column> {
+    match plan {
+        Plan::Keep { input, .. } => made_of(columns, input),
+        Plan::Extend { input, column, value } => {
+            let mut all = made_of(columns, input);
+            all.extend(value.columns().iter().all(|read| all.contains(read)).then_some(*column));
+            all
+        }
+        _ => columns,
+    }
 }
 
 #[derive(Default)]

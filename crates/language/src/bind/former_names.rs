@@ -43,13 +43,13 @@ impl Scope {
         Scope { former, ..self }
     }
 
-    /// Has a column that `USING` calls by its former name go by that.
+    /// Has a column that `USING` calls by its former name go by that. Its name of today is then the second one.
     pub fn call_by_former_name(&mut self, Name { text, .. }: &Name) {
         if let (Ok(None), Ok(Some(value))) =
             (find(&self.columns, text), find(&self.former, text).map(Option::<&Expr>::cloned))
         {
             self.former.retain(|(name, _)| name != text);
-            self.columns.retain(|(_, own)| *own != value);
+            self.former.extend(self.columns.extract_if(.., |(_, own)| *own == value));
             self.columns.push((text.clone(), value));
         }
     }

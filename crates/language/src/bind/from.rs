@@ -161,6 +161,7 @@ impl Binder<'_> {
                 if is_stored {
                     stored = self.reporter.note_scan(&name.text, &columns);
                     former = self.former_in_scan(&name.text, self.table(&name)?, &plan, &columns);
+                    self.scopes.scanned_former.extend(former.iter().cloned());
                 }
                 if is_stored && alias.is_none() {
                     let mut scope = Scope::of_named(&name, columns).with_former(former);

@@ -25,6 +25,8 @@ pub(super) struct Scopes {
     pub is_sealed: bool,
     /// Present if they are in a function's body.
     pub parameters: Option<Parameters>,
+    /// The [former names](super::former_names) of all tables that have been scanned.
+    pub scanned_former: Columns,
 }
 
 impl Scopes {
@@ -103,11 +105,20 @@ impl Scopes {
                 let own = nearest.map_or_else(|| Ok(scalar()), |at| find(&self.levels[at].scope.columns, name));
                 let mut passed = self.levels[nearest.unwrap_or(0)..].iter().rev();
                 let former = passed.find_map(|level| find(&level.scope.former, name).transpose()).transpose();
+                let former = former.and_then(|former| self.unless_hidden(name, former));
                 own.and_then(|own| or_former(own, former))
             }
         };
         let found = found.and_then(|found| found.ok_or_else(|| self.unknown_column(path)));
         found.map_err(|error| error.at(start(path[0].span)))
+    }
+
+    /// A `*` hands on no dropped column. So if a former name is found only further out, a subquery may have had it too.
+    fn unless_hidden<'a>(&'a self, name: &str, found: Option<&'a Expr>) -> Result<Option<&'a Expr>> {
+        let mut with_rows = self.levels.iter().rev().filter(|level| !level.scope.columns.is_empty());
+        let is_outer = with_rows.next().is_some_and(|level| find(&level.scope.former, name) == Ok(None));
+        let other = self.scanned_former.iter().find(|(own, value)| own == name && Some(value) != found);
+        either(name, found, other.map(|(_, value)| value).filter(|_| is_outer && found.is_some()))
     }
 
     /// Whether a column of an outer level takes this name from a relation further in.

@@ -135,7 +135,7 @@ impl Binder<'_> {
         if tail.is_empty() && !tail.inherits_order(&rows.plan) {
             return Ok(rows);
         }
-        let columns = rows.columns();
+        let (columns, former_names) = (rows.columns(), rows.former_names());
         let width = columns.len();
         let mut targets: Vec<_> =
             columns.iter().map(|(name, value)| Target::new(name.clone(), value.clone())).collect();
@@ -145,7 +145,7 @@ impl Binder<'_> {
         let mut plan = rows.plan;
         let names: Vec<_> = targets[..width].iter().map(|target| target.name.clone()).collect();
         let columns = self.builder.materialize(&mut plan, targets.into_iter().map(|target| target.value).collect());
-        Ok(BoundQuery::named(self.finish(plan, &columns, width, &keys, tail)?, names))
+        Ok(BoundQuery::named(self.finish(plan, &columns, width, &keys, tail)?, names).with_former_names(former_names))
     }
 
     /// An item of an `ORDER BY` that sorts by an expression, and never by a target's name or number.

@@ -126,6 +126,7 @@ impl Binder<'_> {
             _ => column.ty,
         };
         let columns = Vec::from_iter(seed.outputs.iter().map(|it| (it.name.clone(), ty(it.column), it.column)));
+        let former_names = seed.former_names();
         let source = Source::Round(u32::MAX - self.builder.column(Type::Bool).id);
         let last =
             LastRound { source: source.clone(), columns: columns.clone(), depth: self.subquery_depth, used: None };
@@ -174,7 +175,7 @@ impl Binder<'_> {
             notes.recursions.extend(plan.columns().first().map(|first| (start(cte.alias.name.span), *first)));
         }
         plan.columns().into_iter().zip(&columns).for_each(|(column, (_, _, first))| self.declare_like(column, *first));
-        Ok((BoundQuery::named(plan, columns.into_iter().map(|(name, ..)| name)), true))
+        Ok((BoundQuery::named(plan, columns.into_iter().map(|(name, ..)| name)).with_former_names(former_names), true))
     }
 
     fn declare_like(&mut self, column: Column, model: Column) {
