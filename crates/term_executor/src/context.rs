@@ -58,6 +58,12 @@ pub struct Trace {
     pub doubtful_terms: u64,
     /// Rows whose groups or windows were computed a chunk at a time, with no table of all of them.
     pub terms_streamed: u64,
+    /// Rows that a kernel found to be of no use to a `LIMIT`, or to a filter on their groups.
+    #[serde(default)]
+    pub terms_ruled_out: u64,
+    /// Pairs of a product that a kernel added to their groups, a key range at a time.
+    #[serde(default)]
+    pub pairs_added: u64,
     /// Ranges of keys whose rows were brought together from several segments.
     pub slices_merged: u64,
     /// Aggregates whose argument was computed row by row.
@@ -88,6 +94,8 @@ impl Trace {
         self.terms_counted_in_bits += other.terms_counted_in_bits;
         self.doubtful_terms += other.doubtful_terms;
         self.terms_streamed += other.terms_streamed;
+        self.terms_ruled_out += other.terms_ruled_out;
+        self.pairs_added += other.pairs_added;
         self.slices_merged += other.slices_merged;
         self.general_aggregates += other.general_aggregates;
         self.rows_materialised += other.rows_materialised;
@@ -117,6 +125,8 @@ impl fmt::Display for Trace {
             (self.terms_counted_in_bits, "terms counted in bits"),
             (self.doubtful_terms, "doubtful terms"),
             (self.terms_streamed, "terms streamed"),
+            (self.terms_ruled_out, "terms ruled out"),
+            (self.pairs_added, "pairs added"),
             (self.slices_merged, "slices merged"),
             (self.general_aggregates, "general aggregates"),
             (self.rows_materialised, "rows materialised"),

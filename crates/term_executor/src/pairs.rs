@@ -192,7 +192,7 @@ impl Sides {
         for tile in (0..points.rows).step_by(TILE_ROWS).map(|first| first..points.rows.min(first + TILE_ROWS)) {
             for (term, group) in groups.0.iter().enumerate() {
                 let first = *group as usize * points.rows;
-                let own = totals.add_each(first + tile.start..first + tile.end, count, &mut |column, part, out| {
+                let own = totals.add_each(&[first + tile.start], tile.len(), count, &mut |column, part, out| {
                     let is_wanted = |own: &&(_, &[f64])| own.0 == (column.id, part);
                     if let Some((_, values)) = of_terms.iter().find(is_wanted) {
                         out[0] = values[term];

@@ -112,6 +112,18 @@ impl Runs {
         self.ends.last().map_or(0, |end| *end as usize)
     }
 
+    /// How many rows the longest has.
+    pub fn rows_max(&self) -> usize {
+        let Some((first, later)) = self.ends.split_first() else { return 0 };
+        let lengths = lanes::map_pairs(later, &self.ends[..later.len()], |end, start| end - start);
+        lanes::extremes(&lengths).1.max(*first) as usize
+    }
+
+    /// Whether it is known that their codes are 0, 1, 2 and so on.
+    pub fn are_numbered(&self) -> bool {
+        self.is_numbered
+    }
+
     /// The rows of one run.
     pub fn rows_of(&self, run: usize) -> Range<usize> {
         run.checked_sub(1).map_or(0, |before| self.ends[before] as usize)..self.ends[run] as usize

@@ -6,10 +6,11 @@
 //! time, which bounds the memory and keeps the work in the cache.
 
 use arrow::buffer::ScalarBuffer;
-use exact::{Column, Expr, Function, Result, Type, Vector, lanes};
+use exact::{Column, Data, Expr, Function, Result, Type, Vector, lanes};
 
 use crate::context::Context;
 use crate::frame::{Frame, KeyRanges};
+use crate::numbering::{Keys, Numbered};
 use crate::run::Sink;
 use crate::table::{Columns, KeyGroups, Table, set_rows};
 
@@ -57,6 +58,11 @@ impl Gathered {
         if let ([(frame, key_ranges)], []) = (&self.frames[..], &self.parts[..]) {
             return sink(operator.stream(frame.clone(), key_ranges, context), context);
         }
+        if self.parts.is_empty() && self.lie_apart(&keys) {
+            return self.frames.into_iter().try_for_each(|(frame, key_ranges)| {
+                context.for_segment(|context| sink(operator.stream(frame, &key_ranges, context), context))
+            });
+        }
 
         let column = context.fresh.column(Type::Int8);
         let (slices, are_any_alone) = self.assign_slices(&keys, column, context)?;
@@ -81,6 +87,28 @@ impl Gathered {
             context.for_segment(|context| {
                 let parts = self.parts_in(operator, column, slice, context)?;
                 sink(operator.merge(parts, context)?.into(), context)
+            })
+        })
+    }
+
+    /// Whether one of the keys alone shows that no two frames share a key range, as the customer does for the months of
+    /// several shards. Only a key that has far fewer values than there are key ranges is worth the look.
+    fn lie_apart(&self, keys: &Columns) -> bool {
+        let key_ranges: usize = self.frames.iter().map(|(_, key_ranges)| key_ranges.count()).sum();
+        keys.iter().any(|key| {
+            let of =
+                |(frame, own): &(Frame, KeyRanges)| frame.dimensions[own.dimension].1.source(*key).map(without_repeats);
+            let Some(values) = self.frames.iter().map(of).collect::<Option<Vec<_>>>() else { return false };
+            let count: usize = values.iter().map(|own| own.len).sum();
+            if keys.len() > 1 && count * 2 > key_ranges {
+                return false;
+            }
+            let mut all = Keys::new(count);
+            all.push_vector(&Vector::concat(&values, key.ty));
+            let (Numbered { ids, firsts }, mut start) = (all.number(), 0);
+            values.iter().all(|own| {
+                start += own.len;
+                ids[start - own.len..start].iter().all(|id| firsts[*id as usize] as usize >= start - own.len)
             })
         })
     }
@@ -156,6 +184,15 @@ impl Gathered {
         }
         Ok(parts)
     }
+}
+
+/// The same values, perhaps without those that equal the next.
+fn without_repeats(vector: &Vector) -> Vector {
+    let (Data::Narrow { values, .. }, None, 2..) = (&vector.data, &vector.nulls, vector.len) else {
+        return vector.clone();
+    };
+    let changes = lanes::test_pairs(&values[..vector.len - 1], &values[1..], |own, next| own != next);
+    vector.take(&[&set_rows(&changes)[..], &[changes.len() as u32]].concat())
 }
 
 fn is_slice(column: Column, slice: i64) -> Result<Expr> {

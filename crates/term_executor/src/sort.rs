@@ -197,6 +197,46 @@ impl Contenders {
     }
 }
 
+/// The value of a leading key that a row must reach to be among the first so many, going by the rows that it has seen.
+pub struct Bar {
+    key: SortKey,
+    count: usize,
+    /// The best values so far, no more than `count`.
+    best: Vector,
+}
+
+impl Bar {
+    /// For the first `count` rows, which are some.
+    pub fn new(key: SortKey, count: usize) -> Bar {
+        Bar { key, count, best: Vector::from_values(&[], key.column.ty) }
+    }
+
+    /// Whether a kernel can compare values of the key's type.
+    pub fn suits_kernels(&self) -> bool {
+        Expr::from(self.key.column).call_suits_kernels()
+    }
+
+    /// Takes note of more rows. Gives a condition that holds in every row that reaches the bar, unless all do.
+    pub fn raise(&mut self, tables: &[Table]) -> Result<Option<Expr>> {
+        let SortKey { column, descending, nulls_first } = self.key;
+        let parts = [self.best.clone()].into_iter().chain(tables.iter().map(|table| table.vector(column)));
+        self.best = Vector::concat(&Vec::from_iter(parts), column.ty);
+        if self.best.len < self.count {
+            return Ok(None);
+        }
+        let (ordinals, mut rows) = (ordinals(&self.best, &self.key)?, Vec::from_iter(0..self.best.len as u32));
+        rows.select_nth_unstable_by_key(self.count - 1, |row| ordinals[*row as usize]);
+        self.best = self.best.take(&rows[..self.count]);
+        let last = self.best.value(self.count - 1);
+        if last.is_null() {
+            return nulls_first.then(|| Expr::call(Function::IsNull, vec![column.into()])).transpose();
+        }
+        let test = if descending { Function::GreaterOrEqual } else { Function::LessOrEqual };
+        let reaches = Expr::call(test, vec![column.into(), Expr::Literal(last, column.ty)])?;
+        Expr::call(Function::Coalesce, vec![reaches, nulls_first.into()]).map(Some)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rand::prelude::*;

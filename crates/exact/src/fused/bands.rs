@@ -56,12 +56,13 @@ impl Bands {
         }
     }
 
-    /// Combines one of the words, of some groups that are kept elsewhere, with that of a row for each.
-    pub fn combine_each(&self, word: usize, by_group: &mut [i64], by_row: &[f64]) {
+    /// Combines one of the words, of some groups that are kept elsewhere, with those of some rows. Each turn of `len` rows
+    /// goes to as many groups, from its own of the `firsts` on.
+    pub fn combine_each(&self, word: usize, (by_group, firsts): (&mut [i64], &[usize]), len: usize, by_row: &[f64]) {
         if self.are_sums[word] {
-            combine_each::<false>(by_group, by_row)
+            combine_each::<false>(by_group, firsts, len, by_row)
         } else {
-            combine_each::<true>(by_group, by_row)
+            combine_each::<true>(by_group, firsts, len, by_row)
         }
     }
 
@@ -139,9 +140,11 @@ lanes::vectorised! {
         }
     }
 
-    fn combine_each<const RAISES: bool>(by_group: &mut [i64], by_row: &[f64]) {
-        for (own, word) in by_group.iter_mut().zip(by_row) {
-            combine::<1, RAISES>(std::array::from_mut(own), [word.to_bits() as i64], [-1]);
+    fn combine_each<const RAISES: bool>(by_group: &mut [i64], firsts: &[usize], len: usize, by_row: &[f64]) {
+        for (turn, first) in firsts.iter().enumerate() {
+            for (own, word) in by_group[*first..][..len].iter_mut().zip(&by_row[turn * len..][..len]) {
+                combine::<1, RAISES>(std::array::from_mut(own), [word.to_bits() as i64], [-1]);
+            }
         }
     }
 

@@ -26,6 +26,8 @@ pub(super) struct Compiler<'a> {
     /// Whether quotients are worked out to their last digit, which only a sum of them needs.
     pub wants_whole_quotients: bool,
     pub replacements: Vec<Replaced>,
+    /// The steps that a sieve reads to tell [groups](super::Kernel::groups) apart, if it has any.
+    pub groups: Vec<usize>,
     depth: usize,
 }
 
@@ -67,7 +69,15 @@ impl Number {
 impl<'a> Compiler<'a> {
     pub fn new(define: &'a mut dyn FnMut(Column) -> Option<Definition>) -> Compiler<'a> {
         let (columns, emitter) = (BTreeMap::new(), Emitter::new());
-        Compiler { define, columns, emitter, wants_whole_quotients: false, replacements: vec![], depth: 0 }
+        Compiler {
+            define,
+            columns,
+            emitter,
+            wants_whole_quotients: false,
+            replacements: vec![],
+            groups: vec![],
+            depth: 0,
+        }
     }
 
     pub fn number(&mut self, expr: &Expr) -> Option<Number> {

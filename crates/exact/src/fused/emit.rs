@@ -76,6 +76,15 @@ impl FloatColumn {
         FloatColumn::new(self.step.filter(|_| bounded.nullable || factor != 0.0), factor, bounded)
     }
 
+    /// Of exact values: smaller whole numbers that order alike, such as the days of some midnights.
+    pub fn without_factor(self) -> FloatColumn {
+        if self.step.is_none() || self.factor <= 1.0 || self.factor.fract() != 0.0 {
+            return self;
+        }
+        let (min, max) = ((self.bounded.min / self.factor).floor(), (self.bounded.max / self.factor).ceil());
+        FloatColumn::new(self.step, 1.0, Bounded { min, max, ..self.bounded })
+    }
+
     /// Whether it and its step's result are safe from overflow and underflow.
     pub fn is_sound(&self) -> bool {
         (self.bounded.is_exact() || MAGNITUDES.contains(&self.bounded.magnitude()))

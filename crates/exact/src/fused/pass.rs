@@ -3,6 +3,7 @@
 use super::compile::Compiler;
 use super::grain::{self, Mask};
 use super::input::{Definition, Feed};
+use super::neighbours;
 use super::operation::Operation;
 use super::program::Program;
 use super::schedule::Engine;
@@ -21,7 +22,11 @@ pub enum Ties {
 }
 
 /// Finds the rows that pass some filters.
-pub struct Sieve(Program);
+pub struct Sieve {
+    program: Program,
+    /// If it has [groups](Kernel::groups), the last row's.
+    last_group: Option<f64>,
+}
 
 impl<'a> Kernel<'a> {
     /// `define` is asked about each column that is read.
@@ -48,17 +53,27 @@ impl<'a> Kernel<'a> {
     }
 
     pub fn into_sieve(self, engine: Engine) -> Sieve {
-        let mut steps = self.0.emitter.steps;
-        let verdicts = steps.verdicts(&[]);
-        Sieve(steps.finish(&[], &verdicts, engine))
+        let (mut steps, groups) = (self.0.emitter.steps, self.0.groups);
+        let verdicts = steps.verdicts(&groups);
+        Sieve { program: steps.finish(&groups, &verdicts, engine), last_group: (!groups.is_empty()).then_some(0.0) }
     }
 }
 
 impl Sieve {
     /// Those of a tile's rows that may pass, and those among them that are doubtful.
     pub fn sift(&mut self, rows: usize, feed: Feed) -> (Mask, Mask) {
-        self.0.run(rows, feed);
-        let (all, Program { rejected, doubtful, .. }) = (grain::all_of(rows), &self.0);
-        (std::array::from_fn(|word| all[word] & !rejected[word] | doubtful[word]), *doubtful)
+        self.program.run(rows, feed);
+        let (all, rejected, mut doubtful) = (grain::all_of(rows), &self.program.rejected, self.program.doubtful);
+        let mut passes = std::array::from_fn(|word| all[word] & !rejected[word]);
+        if let Some(last_group) = &mut self.last_group {
+            neighbours::judge(&self.program, last_group, (&mut passes, &mut doubtful));
+        }
+        (std::array::from_fn(|word| passes[word] | doubtful[word]), doubtful)
+    }
+
+    /// Makes ready for rows that do not follow the last.
+    pub fn rewind(&mut self) {
+        self.program.rewind();
+        self.last_group = self.last_group.and(Some(0.0));
     }
 }

@@ -73,6 +73,15 @@ impl Program {
         run_passes(self, rows, feed);
     }
 
+    /// Makes its running sums begin anew.
+    pub fn rewind(&mut self) {
+        for pass in &self.passes {
+            if let Pass::Step(Step { operation: Operation::SoFar { .. }, .. }, tile) = pass {
+                self.tiles[*tile].0[TILE_ROWS..].fill(0.0);
+            }
+        }
+    }
+
     /// An output's value for each stretch of its grain.
     pub fn output(&self, index: usize) -> &[f64] {
         let (tile, grain) = self.outputs[index];

@@ -51,7 +51,7 @@ impl Kernel<'_> {
 
 impl Emitter {
     /// The sum, or the greatest of values that are never negative.
-    fn so_far(
+    pub fn so_far(
         &mut self,
         is_sum: bool,
         values: FloatColumn,
@@ -61,7 +61,7 @@ impl Emitter {
         let bounded =
             Some(values.bounded.times(Bounded::of_integers((0, rows_max as i128)))).filter(Bounded::is_exact)?;
         let (words, partition) = (self.word_of(values)?, self.step_of(partition));
-        let verdicts = self.steps.verdicts(&[words]);
+        let verdicts = self.steps.verdicts(&[words, partition]);
         let kept = self.steps.kept(words, &verdicts);
         let sums = self.steps.add_by_row(Operation::SoFar { is_sum }, &[kept, partition]);
         Some(FloatColumn::of_step(bounded, || self.steps.add(Operation::Float, &[sums])))

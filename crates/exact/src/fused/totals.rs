@@ -27,6 +27,7 @@ use super::program::Program;
 use super::schedule::Engine;
 use super::steps::Verdict;
 use super::streaks::Streaks;
+use super::survivors::Survivors;
 use super::unpack::{self, Band, Lane};
 use crate::kernel::{Digits, Number, lanes};
 use crate::{Aggregate, Fold, Numeric, Result, Rounding, Type, Value, Vector};
@@ -53,6 +54,7 @@ pub struct Totals {
     aggregates: Vec<Option<(Form, Type)>>,
     is_by_cell: bool,
     streaks: Streaks,
+    survivors: Survivors,
     groups: Vec<u32>,
 }
 
@@ -147,6 +149,7 @@ impl Kernel<'_> {
             aggregates,
             is_by_cell,
             streaks: Streaks::default(),
+            survivors: Survivors::default(),
             groups: vec![],
         })
     }
@@ -298,12 +301,15 @@ impl Totals {
     /// and tells how many there now are.
     pub fn add(&mut self, rows: usize, feed: Feed, number: &mut dyn FnMut(&[u64], &mut Vec<u32>) -> usize) -> Mask {
         self.program.run(rows, feed);
-        let Totals { program, bands, streaks, groups, is_by_cell, .. } = self;
+        let Totals { program, bands, streaks, survivors, groups, is_by_cell, .. } = self;
         if !*is_by_cell && streaks.find(words(program.output(0))) {
             (0..bands.width())
                 .for_each(|word| streaks.reduce(word, program.padded_output(1 + word), bands.is_sum(word)));
             let count = number(&streaks.slots, groups);
             bands.add(groups, count, |word| streaks.word(word));
+        } else if !*is_by_cell && survivors.find(program, bands.width()) {
+            let count = number(words(survivors.output(0)), groups);
+            bands.add(groups, count, |word| survivors.output(1 + word));
         } else {
             let count = number(words(program.output(0)), groups);
             bands.add(groups, count, |word| program.output(1 + word));
@@ -311,15 +317,16 @@ impl Totals {
         self.program.doubtful
     }
 
-    /// Adds a tile's rows to these groups, one to each, and tells which were doubtful instead. There are `count` in all.
+    /// Adds a tile's rows in turns of `len`, and tells which were doubtful instead. Each turn goes to as many neighbouring
+    /// groups, from its own of `firsts` on. There are `count` groups in all.
     ///
     /// That is how a term is added up at many points. The points are the rows, and stay in their tiles, while the term's
     /// values are [the same](super::Definition::Same) in all. Nothing is gathered, scattered or reduced.
-    pub fn add_each(&mut self, groups: std::ops::Range<usize>, count: usize, feed: Feed) -> &Mask {
-        self.program.run(groups.len(), feed);
+    pub fn add_each(&mut self, firsts: &[usize], len: usize, count: usize, feed: Feed) -> &Mask {
+        self.program.run(firsts.len() * len, feed);
         self.words.resize_with(self.bands.width(), || Band { words: vec![0; count], width: 1 });
         for (word, by_group) in self.words.iter_mut().enumerate() {
-            self.bands.combine_each(word, &mut by_group.words[groups.clone()], self.program.output(1 + word));
+            self.bands.combine_each(word, (&mut by_group.words, firsts), len, self.program.output(1 + word));
         }
         &self.program.doubtful
     }

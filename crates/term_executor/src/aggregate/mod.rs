@@ -17,8 +17,8 @@ use crate::frame::{Frame, KeyRanges, Scan};
 use crate::separate::Partitioned;
 use crate::table::{Columns, Table};
 use groups::Groups;
-pub use pass::COMPILED_ROWS_MIN;
 use pass::add_up;
+pub use pass::{COMPILED_ROWS_MIN, with_doubts};
 pub use unrolled::{Candidate, UNROLLED_MAX, Unrolling, all_in_turn, any};
 
 /// Groups are streamed if an array of slots would have fewer rows than this for each, and the key ranges on average no

@@ -71,24 +71,22 @@ pub fn add_up(
             _ => return Ok(Vector::from_values(&[], aggregate.ty)),
         };
         let Some(mut doubts) = doubts else { return Ok(compiled) };
-        let mut both = Accumulator::new(&aggregate.merge(exact::Expr::null(aggregate.ty)));
-        let all = Vec::from_iter(0..places.len() as u32);
-        [compiled.take(&places), doubts.take(all.len())?]
-            .iter()
-            .try_for_each(|own| both.update(own, &all, all.len()))?;
-        Ok(with_values(compiled, &places, both.take(all.len())?))
+        with_doubts(aggregate, compiled, &places, doubts.take(places.len())?)
     };
     let both = rest.accumulators.into_iter().zip(doubts.accumulators);
     let results = both.enumerate().map(result).collect::<Result<_>>()?;
     Ok((used, results))
 }
 
-/// A vector with other values at some places.
-fn with_values(vector: Vector, places: &[u32], others: Vector) -> Vector {
-    let mut rows = Vec::from_iter(0..vector.len as u32);
-    places.iter().zip(vector.len as u32..).for_each(|(place, row)| rows[*place as usize] = row);
-    let ty = vector.ty;
-    Vector::concat(&[vector, others], ty).take(&rows)
+/// What a kernel has found for each group, merged with what the doubtful rows come to in the groups at some places.
+pub fn with_doubts(aggregate: &Aggregate, compiled: Vector, places: &[u32], doubts: Vector) -> Result<Vector> {
+    let mut both = Accumulator::new(&aggregate.merge(exact::Expr::null(aggregate.ty)));
+    let all = Vec::from_iter(0..places.len() as u32);
+    [compiled.take(places), doubts].iter().try_for_each(|own| both.update(own, &all, all.len()))?;
+    let mut rows = Vec::from_iter(0..compiled.len as u32);
+    places.iter().zip(compiled.len as u32..).for_each(|(place, row)| rows[*place as usize] = row);
+    let ty = compiled.ty;
+    Ok(Vector::concat(&[compiled, both.take(all.len())?], ty).take(&rows))
 }
 
 /// Also gives the doubtful rows. None if floats cannot do the frame's steps.

@@ -12,17 +12,15 @@ use super::ranges::RangeTest;
 use super::{Codes, Frame, FrameOperator, Plain};
 use crate::context::Context;
 use crate::runs::Runs;
-use crate::strips::{self, RowSet, STRIP_ROWS, Strip};
-use crate::tiles::Tiles;
+use crate::strips::{RowSet, STRIP_ROWS, Strip};
 
 /// Zone maps are searched for at most one row in this many.
 const SELECTIVE: usize = 32;
 /// Runs are skipped if that spares one row in this many. Fewer cost less to compute than to leave out.
 const SPARED_ONE_IN: usize = 4;
-/// A frame of at least so many rows is sieved if, of so many strips, no more than this share passes.
+/// A frame of at least so many rows may be sieved, going by a sample of so many strips.
 const SIEVED_ROWS_MIN: usize = 4096;
 const SAMPLED_STRIPS: usize = 32;
-const SIEVED_SHARE_MAX: f64 = 0.4;
 /// Nor is it sampled for a condition that holds in this share of a dimension's rows.
 const UNSAMPLED_SHARE_MIN: f64 = 0.9;
 /// A smaller dimension is not worth cutting down.
@@ -137,26 +135,14 @@ impl Frame {
 
     /// Applies the filters among the steps, if they drop enough. They stay steps if some row is in doubt, and so does that row.
     fn sieve(&mut self, context: &mut Context) -> Option<()> {
-        (self.live_rows() > 0 && self.has_plain_steps()).then_some(())?;
-        let engine = context.engine(self.live_rows());
-        let (mut sieve, mut sources) =
-            self.compile(&[], exact::Ties::Doubtful, |kernel| Some(kernel.into_sieve(engine)))?;
-        let mut is_sure = true;
-        let mut sift = |mut tiles: Tiles| {
-            let mut passing = vec![];
-            sources.rewind();
-            while let Some(tile) = tiles.advance() {
-                let (passes, doubtful) = sieve.sift(tile.rows, &mut sources.feed(&tile));
-                tile.select(&passes, &mut passing);
-                is_sure &= exact::is_empty(&doubtful);
-            }
-            RowSet::from(passing)
-        };
-        let sample = self.sampled_strips();
-        (sift(Tiles::only(&sample)).count as f64 <= strips::count(&sample) as f64 * SIEVED_SHARE_MAX).then_some(())?;
-        let passing = sift(self.tiles());
+        // A kernel that could sieve a window's rows would be as quick to add them up.
+        let (passing, is_sure) = (self.has_plain_steps() || self.has_groups()).then(|| self.sieved(context))??;
         self.steps.retain(|step| !(is_sure && matches!(step, FrameOperator::Filter(_))));
-        context.trace.sieves += 1;
+        if self.has_groups() {
+            context.trace.terms_ruled_out += (self.live_rows() - passing.count) as u64;
+        } else {
+            context.trace.sieves += 1;
+        }
         self.narrow_to(passing, context);
         Some(())
     }

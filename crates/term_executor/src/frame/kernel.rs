@@ -60,9 +60,19 @@ impl Frame {
         ties: Ties,
         finish: impl FnOnce(Kernel) -> Option<T>,
     ) -> Option<(T, Sources<'_>)> {
-        let may_do =
-            |step: &_| matches!(step, FrameOperator::Extend(..) | FrameOperator::Filter(_) | FrameOperator::Window(_));
-        self.steps.iter().all(may_do).then_some(())?;
+        (!self.has_groups()).then(|| self.compile_all(slot, ties, finish))?
+    }
+
+    /// Likewise, also through an aggregate. Only a sieve can follow that.
+    pub(super) fn compile_all<T>(
+        &self,
+        slot: &[Digit],
+        ties: Ties,
+        finish: impl FnOnce(Kernel) -> Option<T>,
+    ) -> Option<(T, Sources<'_>)> {
+        let is_window = |step: &&FrameOperator| matches!(step, FrameOperator::Window(_));
+        let mut rest = self.steps.iter().filter(|step| !step.is_plain()).skip_while(is_window);
+        matches!((rest.next(), rest.next()), (None | Some(FrameOperator::Group(_)), None)).then_some(())?;
         let (mut sources, mut nested, grains) = (Sources::default(), vec![], self.grains(slot));
         let mut define = |column| {
             self.define_nested(column, &mut nested).or_else(|| self.define(column, (slot, &grains), &mut sources))
@@ -71,20 +81,25 @@ impl Frame {
         if self.tiles().have_gaps() {
             kernel.filter(&IS_WANTED.into())?;
         }
-        for step in &self.steps {
-            match step {
-                FrameOperator::Filter(condition) => kernel.filter(condition)?,
-                FrameOperator::Extend(column, value) if value.can_fail() => kernel.check(*column)?,
-                FrameOperator::Window(windowing) => windowing.compile(&mut kernel)?,
-                _ => {}
-            }
-        }
+        self.steps.iter().try_for_each(|step| step.compile(&mut kernel))?;
         Some((finish(kernel)?, sources))
     }
 
     /// Whether all of its steps are of the kinds that a kernel may do for any of its rows.
     pub fn has_plain_steps(&self) -> bool {
-        self.steps.iter().all(|step| matches!(step, FrameOperator::Extend(..) | FrameOperator::Filter(_)))
+        self.steps.iter().all(FrameOperator::is_plain)
+    }
+
+    /// Whether one of its steps is an aggregate.
+    pub(super) fn has_groups(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, FrameOperator::Group(_)))
+    }
+
+    /// What a column is to a kernel, if nothing has to be fed for it but what other columns need.
+    pub(super) fn derived(&self, column: Column) -> Option<Definition> {
+        let mut sources = Sources::default();
+        let definition = self.define(column, (&[], &vec![Grain::Row; self.dimensions.len()]), &mut sources);
+        definition.filter(|_| sources.0.is_empty())
     }
 
     /// A column that is best looked up in two steps, or the codes that the first step finds. Those are named by their places in
@@ -154,6 +169,20 @@ impl Frame {
         let is_narrow = !matches!(source, Source::Floats(_) | Source::Stored(_, None, _) | Source::Integers(_, None));
         sources.0.push((column, source));
         Some(if is_narrow { Definition::Narrow(outline, grain) } else { Definition::Read(outline) })
+    }
+}
+
+impl FrameOperator {
+    /// None if no kernel can do it.
+    pub(super) fn compile(&self, kernel: &mut Kernel) -> Option<()> {
+        match self {
+            FrameOperator::Filter(condition) => kernel.filter(condition),
+            FrameOperator::Extend(column, value) if value.can_fail() => kernel.check(*column),
+            FrameOperator::Extend(..) => Some(()),
+            FrameOperator::Window(windowing) => windowing.compile(kernel),
+            FrameOperator::Group(grouping) => grouping.compile(kernel),
+            FrameOperator::Sift(..) | FrameOperator::LookUp(..) => None,
+        }
     }
 }
 

@@ -13,9 +13,11 @@ mod grains;
 mod hoist;
 mod kernel;
 mod partitions;
+mod products;
 mod ranges;
 mod scan;
 mod search;
+mod sieve;
 
 use std::sync::Arc;
 
@@ -113,6 +115,11 @@ impl From<Table> for Frame {
 }
 
 impl FrameOperator {
+    /// Whether a kernel may do it for any of the rows.
+    fn is_plain(&self) -> bool {
+        matches!(self, FrameOperator::Extend(..) | FrameOperator::Filter(_))
+    }
+
     /// Whether what it makes of a row depends on the others, so that no filter may move past it.
     fn reads_neighbours(&self) -> bool {
         matches!(self, FrameOperator::Group(_) | FrameOperator::Window(_))

@@ -20,15 +20,16 @@ use std::sync::Arc;
 use algebra::{SortKey, Window};
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
-use exact::{Aggregate, Column, Result, SortedRows, Type, Vector, lanes};
+use exact::{Aggregate, Column, Expr, Result, SortedRows, Type, Vector, lanes};
 
 use super::{ByRow, Chunk, Codes, Frame, FrameOperator};
 use crate::context::Context;
+use crate::integers::{self, Integers};
 use crate::leaders;
 use crate::numbering::{Keys, Numbered};
 use crate::runs::Runs;
 use crate::segment::Slopes;
-use crate::sort::order;
+use crate::sort::{Ordinals, order};
 use crate::table::{Columns, Table, set_rows};
 
 /// A key range is held in memory all at once.
@@ -51,16 +52,23 @@ impl KeyRanges {
     pub fn count(&self) -> usize {
         self.runs.count()
     }
+
+    fn rows_max(&self) -> usize {
+        self.runs.rows_max()
+    }
 }
 
 /// An aggregate of each chunk by itself.
+#[derive(Clone)]
 pub(super) struct Grouping {
     /// Numbers the key ranges, if chunks hold whole ones.
-    key_range: Option<Column>,
+    pub key_range: Option<Column>,
     /// The keys that the key ranges do not stand for.
     keys: Vec<Column>,
     /// How many rows the small side of a product has, if they differ in those keys and no other key is left.
-    cycle_rows: Option<usize>,
+    pub cycle_rows: Option<usize>,
+    /// Of the longest key range.
+    pub rows_max: usize,
     pub aggregates: Vec<(Column, Aggregate)>,
 }
 
@@ -93,14 +101,37 @@ impl Frame {
         let (codes, table) = &self.dimensions[dimension];
         let keys: Columns = keys.iter().copied().filter(|key| table.has(*key)).collect();
         let runs = codes.runs().filter(|_| !keys.is_empty())?;
-        let classes = table.classes(&keys);
-        let runs = classes.ids.map_or_else(|| runs.clone(), |ids| runs.recoded(&ids));
-        let mut is_seen = vec![false; classes.keys.rows];
-        let is_new = |run: usize| {
-            !std::mem::replace(&mut is_seen[runs.codes[run] as usize], true)
-                && runs.rows_of(run).len() <= KEY_RANGE_ROWS_MAX
-        };
-        (0..runs.count()).all(is_new).then_some(KeyRanges { keys, dimension, runs })
+        let runs = joined_in_order(runs, table, &keys).or_else(|| {
+            let classes = table.classes(&keys);
+            let runs = classes.ids.map_or_else(|| runs.clone(), |ids| runs.recoded(&ids));
+            let mut is_seen = vec![false; classes.keys.rows];
+            runs.codes.iter().all(|code| !std::mem::replace(&mut is_seen[*code as usize], true)).then_some(runs)
+        })?;
+        (runs.rows_max() <= KEY_RANGE_ROWS_MAX).then_some(KeyRanges { keys, dimension, runs })
+    }
+
+    /// The same frame, in which each aggregate's further keys are integers if they lie in dimensions. The one that changes most
+    /// seldom comes first, since the rows are most likely sorted by that.
+    pub(super) fn with_integer_keys(&self, context: &mut Context) -> Frame {
+        let mut frame = self.clone();
+        for (place, step) in self.steps.iter().enumerate() {
+            let FrameOperator::Group(grouping) = step else { continue };
+            let changes = |key: &Column| match (self.dimension_of(*key), self.by_row(*key)) {
+                (Some(dimension), _) => self.dimensions[dimension].0.changes(),
+                (_, Some(ByRow::Stored(stored))) => stored.values.changes(),
+                _ => 1.0,
+            };
+            let mut keys = grouping.keys.clone();
+            keys.sort_by(|a, b| changes(a).total_cmp(&changes(b)));
+            for key in keys.iter_mut().filter(|key| integers::limit(key.ty).is_none()) {
+                let factor = self.dimension_of(*key).map(|own| frame.dimension_factor(own, &[*key].into(), context));
+                if let Some(Expr::Column(numbers)) = factor.map(|factor| factor.digit.value) {
+                    *key = numbers;
+                }
+            }
+            frame.steps[place] = FrameOperator::Group(Arc::new(Grouping { keys, ..Grouping::clone(grouping) }));
+        }
+        frame
     }
 
     /// Whether any of the key ranges can be skipped without changing what the steps make of the others.
@@ -141,7 +172,8 @@ impl Frame {
         };
         let aggregates = aggregates.iter().map(hoist).collect();
         let cycle_rows = self.cycle_rows(&keys).filter(|(_, own)| *own == keys).map(|(rows, _)| rows);
-        let grouping = Grouping { key_range, keys: keys.into_iter().collect(), cycle_rows, aggregates };
+        let rows_max = key_ranges.map_or(self.rows, KeyRanges::rows_max);
+        let grouping = Grouping { key_range, keys: keys.into_iter().collect(), cycle_rows, rows_max, aggregates };
         self.steps.push(FrameOperator::Group(Arc::new(grouping)));
         context.trace.terms_streamed += self.live_rows() as u64;
     }
@@ -164,7 +196,7 @@ impl Frame {
         let leaders = leaders.filter(|wanted| {
             !is_sorted && key_ranges.count() * wanted * context.thresholds().shrink(ROWS_A_LEADER_MIN) <= self.rows
         });
-        let rows_max = (0..key_ranges.count()).map(|run| key_ranges.runs.rows_of(run).len()).max().unwrap_or(0);
+        let rows_max = key_ranges.rows_max();
         self.steps.push(FrameOperator::Window(Arc::new(Windowing { key_range, window, is_sorted, rows_max, leaders })));
         context.trace.terms_streamed += self.live_rows() as u64;
     }
@@ -193,6 +225,47 @@ impl Frame {
     }
 }
 
+/// The runs, joined where they agree in some integers of their dimension, if they are sorted by those in any order. That takes
+/// a few comparisons for each run, where numbering the keys would take look-ups.
+fn joined_in_order(runs: &Runs, table: &Table, keys: &Columns) -> Option<Runs> {
+    let by_run = |key: &Column| {
+        let Integers { values, nulls: None } = Integers::of(&integers::limit(key.ty).map(|_| table.vector(*key))?)?
+        else {
+            return None;
+        };
+        Some(if runs.are_numbered() { values.slice(0, runs.count()) } else { lanes::take(&values, &runs.codes, 0) })
+    };
+    let mut with_next = BooleanBuffer::new_set(runs.count().checked_sub(1)?);
+    break_ties_by_all(&mut with_next, keys.iter().map(by_run).collect::<Option<_>>()?).then_some(())?;
+    if with_next.count_set_bits() == 0 {
+        return Some(runs.clone());
+    }
+    let lasts = [&set_rows(&!&with_next)[..], &[with_next.len() as u32]].concat();
+    Some(Runs::numbered(lanes::take(&runs.ends, &lasts, 0)))
+}
+
+/// Leaves those of some ties with the next row that hold in a further key too. False if the rows are not sorted by that.
+fn break_ties(with_next: &mut BooleanBuffer, ordinals: &[i64]) -> bool {
+    let (rows, next) = (&ordinals[..ordinals.len() - 1], &ordinals[1..]);
+    let falls_within = |len: usize| {
+        let falls = lanes::test_pairs(&rows[..len], &next[..len], |row, next| row > next);
+        (&with_next.slice(0, len) & &falls).count_set_bits() > 0
+    };
+    let ascends = !falls_within(rows.len().min(GLANCED_ROWS)) && !falls_within(rows.len());
+    if ascends {
+        *with_next = &*with_next & &lanes::test_pairs(rows, next, |row, next| row == next);
+    }
+    ascends
+}
+
+/// Likewise, if they are sorted by those keys in any order.
+fn break_ties_by_all(with_next: &mut BooleanBuffer, mut keys: Vec<Ordinals>) -> bool {
+    while let Some(next) = keys.iter().position(|ordinals| break_ties(with_next, ordinals)) {
+        keys.remove(next);
+    }
+    keys.is_empty()
+}
+
 /// Which rows of a chunk agree with the next in the keys so far.
 struct Ties<'a> {
     chunk: &'a Chunk<'a>,
@@ -212,7 +285,7 @@ impl<'a> Ties<'a> {
             if self.with_next.count_set_bits() == 0 {
                 break;
             }
-            if !self.break_by_ordinals(&self.chunk.ordinals(&key)?) {
+            if !break_ties(&mut self.with_next, &self.chunk.ordinals(&key)?) {
                 return Ok(false);
             }
         }
@@ -224,25 +297,8 @@ impl<'a> Ties<'a> {
         if self.with_next.count_set_bits() == 0 {
             return Ok(true);
         }
-        let mut left =
-            keys.iter().map(|key| self.chunk.ordinals(&SortKey::ascending(*key))).collect::<Result<Vec<_>>>()?;
-        while let Some(next) = left.iter().position(|ordinals| self.break_by_ordinals(ordinals)) {
-            left.remove(next);
-        }
-        Ok(left.is_empty())
-    }
-
-    fn break_by_ordinals(&mut self, ordinals: &[i64]) -> bool {
-        let (rows, next) = (&ordinals[..ordinals.len() - 1], &ordinals[1..]);
-        let falls_within = |len: usize| {
-            let falls = lanes::test_pairs(&rows[..len], &next[..len], |row, next| row > next);
-            (&self.with_next.slice(0, len) & &falls).count_set_bits() > 0
-        };
-        let ascends = !falls_within(rows.len().min(GLANCED_ROWS)) && !falls_within(rows.len());
-        if ascends {
-            self.with_next = &self.with_next & &lanes::test_pairs(rows, next, |row, next| row == next);
-        }
-        ascends
+        let keys = keys.iter().map(|key| self.chunk.ordinals(&SortKey::ascending(*key))).collect::<Result<_>>()?;
+        Ok(break_ties_by_all(&mut self.with_next, keys))
     }
 
     /// The last row of each range of ties.
@@ -280,6 +336,18 @@ fn number(chunk: &Chunk, key_range: Option<Column>, others: &[Column]) -> Number
 }
 
 impl Grouping {
+    /// Has a sieve compute it, if one can.
+    pub fn compile(&self, kernel: &mut exact::Kernel) -> Option<()> {
+        let keys = [&[self.key_range?], &self.keys[..]].concat();
+        (!keys.iter().any(|key| key.ty.has_synonyms()))
+            .then(|| kernel.groups(&keys, &self.aggregates, self.rows_max))?
+    }
+
+    /// Those of its frame.
+    pub fn key_ranges<'a>(&self, frame: &'a Frame) -> Option<&'a Runs> {
+        frame.runs(frame.dimension_of(self.key_range?)?)
+    }
+
     pub fn apply(&self, chunk: &mut Chunk) -> Result<()> {
         let arguments = self.aggregates.iter().map(|(_, aggregate)| chunk.evaluate(&aggregate.argument));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;

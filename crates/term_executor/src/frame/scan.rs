@@ -6,11 +6,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use algebra::{SortKey, Thresholds};
-use exact::{Column, Floats, Result, Vector};
+use exact::{Column, Floats, Result, Ties, Vector};
 
+use super::products::Paired;
 use super::{ByRow, Chunk, Codes, Frame, FrameOperator, row_vector};
 use crate::Batch;
-use crate::context::Context;
+use crate::context::{Context, Trace};
 use crate::segment::BLOCK_ROWS;
 use crate::sort::Ordinals;
 use crate::strips::{self, RowSet, Strip};
@@ -21,6 +22,10 @@ pub(super) const CHUNK_ROWS: usize = 16 * BLOCK_ROWS;
 const PARTITIONED_CHUNK_ROWS: usize = CHUNK_ROWS / 2;
 /// A product's columns take no room in a chunk, so it can have more rows.
 const PRODUCT_CHUNK_ROWS: usize = 3 * CHUNK_ROWS;
+/// A kernel adds up a product of at least so many pairs. Its chunks then have about [`CHUNK_ROWS`] groups, but no more than
+/// this many times as many pairs.
+const PAIRED_ROWS_MIN: usize = 1 << 14;
+const PAIRED_CHUNKS_MAX: usize = 24;
 /// A condition is tested on all of a chunk's rows until earlier ones leave no more than one in this many.
 const TESTED_PER_LIVE_ROW_MAX: usize = 4;
 
@@ -35,13 +40,18 @@ pub struct Scan {
     floats: RefCell<BTreeMap<Column, Option<Arc<Floats>>>>,
     /// And as the ordinals of sort keys.
     ordinals: RefCell<Vec<(SortKey, Ordinals)>>,
+    paired: RefCell<Option<Paired>>,
 }
 
 impl Scan {
     /// Of the rows that the frame has left.
     pub fn new(frame: Frame, thresholds: Thresholds) -> Scan {
-        let chunks = frame.cut(thresholds.shrink(frame.chunk_rows()));
-        Scan { frame, chunks, flattened: RefCell::default(), floats: RefCell::default(), ordinals: RefCell::default() }
+        let are_many = frame.live_rows() >= thresholds.shrink(PAIRED_ROWS_MIN);
+        let paired = are_many.then(|| Paired::new(&frame, Ties::Doubtful)).flatten();
+        let paired_rows = paired.as_ref().map(|own| CHUNK_ROWS * own.pairs_a_group(&frame).min(PAIRED_CHUNKS_MAX));
+        let chunks = frame.cut(thresholds.shrink(frame.chunk_rows().max(paired_rows.unwrap_or(0))));
+        let (flattened, floats, ordinals) = Default::default();
+        Scan { frame, chunks, flattened, floats, ordinals, paired: paired.into() }
     }
 
     /// Some columns of a frame's rows, as they are asked for.
@@ -109,6 +119,9 @@ impl Scan {
 
     /// A chunk, if there is memory for it. A key range may make it far larger than chunks should be.
     pub(super) fn chunk_within(&self, index: usize, context: &mut Context) -> Result<Chunk<'_>> {
+        if let Some(chunk) = self.paired_chunk(index, &mut context.trace)? {
+            return Ok(chunk);
+        }
         let rows = self.frame.live_within(&self.chunks[index]);
         let excess = rows.count.saturating_sub(2 * self.frame.chunk_rows());
         context.for_segment(|context| context.claim(excess, self.frame.steps.len()))?;
@@ -117,13 +130,28 @@ impl Scan {
 
     /// If it has no rows, then the steps' columns may be missing.
     pub fn chunk(&self, index: usize) -> Result<Chunk<'_>> {
-        self.chunk_of(self.frame.live_within(&self.chunks[index]))
+        let paired = self.paired_chunk(index, &mut Trace::default())?;
+        paired.map_or_else(|| self.chunk_of(self.frame.live_within(&self.chunks[index])), Ok)
+    }
+
+    /// The same, if a kernel has added up its pairs.
+    fn paired_chunk(&self, index: usize, trace: &mut Trace) -> Result<Option<Chunk<'_>>> {
+        let (paired, all) = (&mut *self.paired.borrow_mut(), &self.chunks[index]);
+        let Some(step) = paired.as_ref().map(|own| own.step) else { return Ok(None) };
+        let rows = self.frame.kept.as_ref().map_or_else(|| vec![all.clone()], |kept| kept.within(all).ranges());
+        let Some(mut chunk) = Paired::chunk(paired, self, &rows, trace)? else { return Ok(None) };
+        Scan::run(&self.frame.steps[step + 1..], &mut chunk).map(|()| Some(chunk))
     }
 
     fn chunk_of(&self, rows: RowSet) -> Result<Chunk<'_>> {
         let mut chunk = Chunk::new(self, rows);
-        let mut steps = self.frame.steps.iter().peekable();
-        while let Some(step) = steps.next() {
+        Scan::run(&self.frame.steps, &mut chunk).map(|()| chunk)
+    }
+
+    /// Takes a chunk through some steps, for as long as it has rows.
+    pub(super) fn run(steps: &[FrameOperator], chunk: &mut Chunk) -> Result<()> {
+        let mut steps = steps.iter().peekable();
+        while let Some(step) = steps.next().filter(|_| chunk.rows() > 0) {
             match step {
                 FrameOperator::Filter(condition) => {
                     // Testing some rows in vain costs less than picking out the others.
@@ -136,8 +164,8 @@ impl Scan {
                     }
                     chunk.keep(&truths);
                 }
-                FrameOperator::Group(grouping) => grouping.apply(&mut chunk)?,
-                FrameOperator::Window(windowing) => windowing.apply(&mut chunk)?,
+                FrameOperator::Group(grouping) => grouping.apply(chunk)?,
+                FrameOperator::Window(windowing) => windowing.apply(chunk)?,
                 FrameOperator::Extend(column, value) => chunk.define(*column, chunk.evaluate(value)?),
                 FrameOperator::Sift(index, key) => chunk.keep(&index.sift(&chunk.vector(*key))),
                 FrameOperator::LookUp(column, index, keys) => {
@@ -145,31 +173,29 @@ impl Scan {
                     chunk.define(*column, row_vector(&index.firsts(chunk.rows(), &keys)));
                 }
             }
-            if chunk.rows() == 0 {
-                break;
-            }
         }
-        Ok(chunk)
+        Ok(())
     }
 }
 
 impl Frame {
-    /// Ranges that have about so many of the rows that are left. If it has cuts, each goes on until the next of those.
+    /// Ranges that have about so many of the rows that are left.
     fn cut(&self, chunk_rows: usize) -> Vec<Range<usize>> {
-        let (mut chunks, mut from) = (vec![], 0);
-        let next = |from: usize| match &self.kept {
-            Some(kept) => kept.next_rows(from, chunk_rows),
-            None => (from < self.rows).then(|| from..self.rows.min(from + chunk_rows)),
-        };
-        while let Some(Range { start, end }) = next(from) {
-            let cut = self.cuts.as_ref().map(|cuts| cuts[cuts.partition_point(|cut| (*cut as usize) < end)]);
-            from = cut.map_or(end, |cut| cut as usize);
-            chunks.push(start..from);
-        }
-        chunks
+        std::iter::successors(self.next_rows(0, chunk_rows), |last| self.next_rows(last.end, chunk_rows)).collect()
     }
 
-    fn live_within(&self, rows: &Range<usize>) -> RowSet {
+    /// The first such range from a row on. If the frame has cuts, it goes on until the next of those.
+    pub fn next_rows(&self, from: usize, count: usize) -> Option<Range<usize>> {
+        let Range { start, end } = match &self.kept {
+            Some(kept) => kept.next_rows(from, count)?,
+            None => (from < self.rows).then(|| from..self.rows.min(from + count))?,
+        };
+        let cut = self.cuts.as_ref().map(|cuts| cuts[cuts.partition_point(|cut| (*cut as usize) < end)]);
+        Some(start..cut.map_or(end, |cut| cut as usize))
+    }
+
+    /// The rows that are left in a range.
+    pub fn live_within(&self, rows: &Range<usize>) -> RowSet {
         self.kept.as_ref().map_or_else(|| RowSet::of_ranges([rows.clone()]), |kept| kept.within(rows))
     }
 

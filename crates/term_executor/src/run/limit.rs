@@ -4,8 +4,14 @@ use algebra::{Plan, SortKey};
 use exact::{Code, Error, Expr, Result, Value};
 
 use super::{Run, constant};
-use crate::sort::{Contenders, sort};
+use crate::sort::{Bar, Contenders, sort};
 use crate::table::{Columns, Table};
+
+/// The first portion has so many rows, and each other so many times as many as have come before it.
+const PORTION_ROWS_MIN: usize = 1 << 15;
+const PORTION_GROWTH: usize = 3;
+/// A bar rules out few rows until so many have come for each that is wanted.
+const ROWS_A_CONTENDER_MIN: usize = 16;
 
 impl Run<'_> {
     pub(super) fn limit(&mut self, input: &Plan, (offset, count): (&Expr, &Expr), needed: &Columns) -> Result<Table> {
@@ -34,12 +40,30 @@ impl Run<'_> {
     }
 
     /// The rows that may be among the first so many, going by one key.
+    ///
+    /// A large frame is taken in growing portions. The rows so far set a bar for the next portion, and a kernel rules out
+    /// what stays below that, so that few rows are computed exactly.
     fn contenders(&mut self, plan: &Plan, key: SortKey, count: usize, needed: &Columns) -> Result<Table> {
-        let mut contenders = Contenders::new(key, count);
-        let mut tables = vec![];
+        let (mut contenders, mut bar) = (Contenders::new(key, count), Bar::new(key, count));
+        let (mut tables, mut seen_tables, mut seen_rows) = (vec![], 0, 0);
         self.frames(plan, needed, &mut |frame, context| {
-            let table = frame.settle_some(needed, usize::MAX, context, |chunk| contenders.sift(chunk))?;
-            context.hold(table, &mut tables)
+            let least = context.thresholds().shrink(PORTION_ROWS_MIN).max(count.saturating_mul(ROWS_A_CONTENDER_MIN));
+            let is_large = frame.live_rows() / 2 >= least && bar.suits_kernels() && frame.suits_portions();
+            let mut from = Some(0);
+            while let Some(start) = from.take() {
+                let mut portion = frame.clone();
+                if is_large {
+                    let Some(rows) = frame.next_rows(start, least.max(seen_rows * PORTION_GROWTH)) else { break };
+                    (portion, from) = (frame.only(frame.live_within(&rows)), Some(rows.end));
+                    seen_rows += portion.live_rows();
+                    if let Some(condition) = bar.raise(&tables[std::mem::replace(&mut seen_tables, tables.len())..])? {
+                        portion = portion.perhaps_where(&condition, context);
+                    }
+                }
+                let table = portion.settle_some(needed, usize::MAX, context, |chunk| contenders.sift(chunk))?;
+                context.hold(table, &mut tables)?;
+            }
+            Ok(())
         })?;
         self.context.concat(tables, needed)
     }

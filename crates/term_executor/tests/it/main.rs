@@ -7,6 +7,7 @@ mod paths;
 mod random;
 mod runs;
 mod segments;
+mod streamed;
 mod twin;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
