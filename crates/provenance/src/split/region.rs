@@ -12,6 +12,7 @@ use algebra::{JoinKind, Plan, Vary, estimate_rows};
 use exact::{Column, Columns, Expr, Function, Result, Type, Value};
 
 use super::Splitter;
+use super::quotients::{is_quotient, widened};
 use crate::build::{is_null, is_true, name, not};
 use crate::classes::Line;
 use crate::levels::is_aggregate;
@@ -316,13 +317,21 @@ impl Region {
     /// Has the parts compute the expression's fixed pieces, which take fewer values than their inputs do. Pieces that
     /// read only `stored` columns are left, since those are in the terms anyway, unless they pick from a document or an array.
     pub fn hoist(&mut self, expr: &mut Expr, stored: &Columns, splitter: &mut Splitter) {
+        self.hoist_part(expr, false, stored, splitter)
+    }
+
+    /// The same for a part of an expression, which a kernel may round or compare further up.
+    fn hoist_part(&mut self, expr: &mut Expr, is_rounded: bool, stored: &Columns, splitter: &mut Splitter) {
         let is_at_hand = |column: &Column| stored.contains(column) && (!column.ty.is_nested() || expr.ty().is_nested());
         if !matches!(expr, Expr::Call { .. }) || expr.columns().iter().all(is_at_hand) {
             return;
         }
         // A cast to a number of any places tells no fewer rows apart, and is dearer to group by and to store.
         let only_widens = matches!(expr, Expr::Call { function: Function::Cast, ty: Type::Numeric, args } if args[0].ty().is_number());
-        if let Some(home) = self.home_of(expr, splitter).filter(|_| !only_widens) {
+        // So does a division by a constant. Its twenty digits take a kernel far longer to read than to divide in floats.
+        let has_fixed_places = |value: &Expr| widened(value).unwrap_or(value).ty() != Type::Numeric;
+        let only_divides = is_rounded && is_quotient(expr) && has_fixed_places(&expr.args()[0]) && !expr.can_fail();
+        if let Some(home) = self.home_of(expr, splitter).filter(|_| !only_widens && !only_divides) {
             let plan = &mut self.parts[home].plan;
             *expr = computed(plan, expr).unwrap_or_else(|| name(plan, expr.clone(), &mut splitter.fresh)).into();
             return;
@@ -332,8 +341,9 @@ impl Region {
         {
             *expr = narrowed;
         }
+        let is_rounded = expr.call_suits_kernels() && (is_rounded || expr.ty() != Type::Numeric);
         if let Expr::Call { args, .. } = expr {
-            args.iter_mut().for_each(|arg| self.hoist(arg, stored, splitter));
+            args.iter_mut().for_each(|arg| self.hoist_part(arg, is_rounded, stored, splitter));
         }
     }
 
