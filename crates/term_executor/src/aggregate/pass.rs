@@ -128,8 +128,9 @@ fn add_by_kernel(
             if (ties == Ties::Doubtful && are_many) || (doubts > 0 && frame.reads_neighbours()) {
                 continue 'attempt;
             }
-            context
-                .claim(groups.slots.count() - std::mem::replace(&mut claimed, groups.slots.count()), totals.width())?;
+            if let more @ 1.. = groups.slots.count() - std::mem::replace(&mut claimed, groups.slots.count()) {
+                context.claim(more, totals.width())?;
+            }
         }
         context.trace.terms_by_machine_code += if totals.has_machine_code() { live as u64 } else { 0 };
         context.trace.terms_added_by_cell += if totals.is_by_cell() { live as u64 } else { 0 };

@@ -4,7 +4,7 @@ use exact::{Column, Expr};
 
 use super::{Frame, FrameOperator, row_numbers};
 use crate::context::Context;
-use crate::strips::{self, RowSet};
+use crate::strips::{self, RowSet, Strip};
 
 /// Fewer rows are searched sooner than they are sampled.
 const SAMPLED_ROWS_MIN: usize = 1 << 17;
@@ -23,8 +23,13 @@ impl Glut {
 
     /// What these rows count as.
     pub fn weight(self, rows: &RowSet) -> usize {
-        let partial = || rows.strips.iter().filter(|strip| strip.mask != u32::MAX).count();
-        rows.count + if self.strip_rows == 0 { 0 } else { partial() * self.strip_rows }
+        let partial = |strips: &[Strip]| strips.iter().filter(|strip| strip.mask != u32::MAX).count() * self.strip_rows;
+        rows.count
+            + match rows.strips[..] {
+                _ if self.strip_rows == 0 => 0,
+                [first, .., last] if rows.is_one_range() => partial(&[first, last]),
+                _ => partial(&rows.strips),
+            }
     }
 }
 

@@ -22,6 +22,8 @@ pub struct Unpacked {
     values: Vec<i64>,
     /// Room for the low and the high bits of any other.
     halves: Vec<u32>,
+    /// Room for a tile of a part that goes into another.
+    floats: Vec<f64>,
 }
 
 impl Packed {
@@ -48,6 +50,16 @@ impl Packed {
         vectorised! {
             fn read(packed: &Packed, strips: &[Strip], out: &mut [f64], unpacked: &mut Unpacked) {
                 packed.read_wide(strips, out, unpacked, |value| value as f64);
+            }
+        }
+        read(self, strips, out, unpacked);
+    }
+
+    /// Likewise as the bits of floats.
+    fn read_words(&self, strips: &[Strip], out: &mut [f64], unpacked: &mut Unpacked) {
+        vectorised! {
+            fn read(packed: &Packed, strips: &[Strip], out: &mut [f64], unpacked: &mut Unpacked) {
+                packed.read_wide(strips, out, unpacked, |value| f64::from_bits(value as u64));
             }
         }
         read(self, strips, out, unpacked);
@@ -291,18 +303,16 @@ impl StoredColumn {
         };
         match part {
             Part::Places => self.places.iter().for_each(|(_, own)| read(own, out, places)),
-            Part::Low => {
-                let mut low = [0; TILE_ROWS + SLACK_ROWS];
-                self.values.read_integers(tile, &mut low, values);
-                out.iter_mut().zip(&low).for_each(|(out, low)| *out = f64::from_bits(*low as u64));
-            }
+            Part::Low => self.values.read_words(tile, out, values),
             Part::Digits => {
                 read(&self.values, out, values);
                 for (packed, unpacked, is_high) in [(&self.high, high, true), (&self.valid, valid, false)] {
                     let Some(packed) = packed else { continue };
-                    let mut more = [0.0; TILE_ROWS + SLACK_ROWS];
+                    let mut more = std::mem::take(&mut unpacked.floats);
+                    more.resize(TILE_ROWS + SLACK_ROWS, 0.0);
                     read(packed, &mut more, unpacked);
                     complete(out, &more, is_high);
+                    unpacked.floats = more;
                 }
             }
         }
