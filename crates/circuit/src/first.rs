@@ -8,7 +8,7 @@ use term_executor::factored::{RowSet, Table};
 use crate::change::{Change, difference};
 use crate::node::{Node, NodeId, source_of};
 use crate::scene::{Scene, View, computed};
-use crate::values::ascending;
+use crate::values::{ascending, is_none_of};
 
 /// More than one row in so many are read where they lie, and so mostly only in the leading key.
 const GATHERED_ONE_IN: usize = 8;
@@ -29,8 +29,8 @@ impl First {
     pub fn patch(&self, node: &Node, scene: &mut Scene) -> Result<Change> {
         let below = scene.change(self.input).expect("nothing else can change it");
         let columns: Columns = node.columns.iter().copied().collect();
-        let is_same = |row: &u32| below.rows.binary_search(row).is_err() && below.gone.binary_search(row).is_err();
-        let same = self.order.iter().copied().filter(is_same).take(self.count);
+        let [is_unchanged, stays] = [&below.rows, &below.gone].map(|rows| is_none_of(rows, self.order.len()));
+        let same = self.order.iter().copied().filter(is_unchanged).filter(stays).take(self.count);
         let rows = ascending(same.chain(below.rows.iter().copied()).collect(), self.order.len());
         let mut frames = vec![if rows.len() * GATHERED_ONE_IN > self.order.len() {
             scene.frame(self.input, 0, View::After, &columns)?.only(RowSet::of_numbers(&rows, 0))

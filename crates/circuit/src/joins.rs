@@ -6,11 +6,13 @@
 //! | each row of a larger right side has one | the same, with that side as the source |
 //! | only the rows that earlier steps make of the source have one | those rows as a node, and a link |
 //! | a large right side has several partners for a row, or a *search* finds few among many candidates | the pairs, as a node |
+//! | the keys come of a series, as the prefixes of a number do | the pairs with the rows before it, and [`RowsByKey`] |
 //! | a small right side has several, as the tiers of a price | nothing: the executor takes them side by side |
 //!
 //! The pairs hold only both sides' numbers. So they are looked for again only for the rows whose conditions have changed.
 
 use std::cell::RefCell;
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use algebra::{JoinKey, JoinKind, Plan, join_keys, with_parameters};
@@ -19,6 +21,7 @@ use keys::index::Index;
 use keys::ranks::ABSENT;
 use term_executor::factored::Table;
 
+use crate::by_key::RowsByKey;
 use crate::link::Link;
 use crate::node::{Kind, NodeId, scan, source_of};
 use crate::partners::renamed;
@@ -37,6 +40,8 @@ const CANDIDATES_A_PAIR_MIN: usize = 4;
 const TURNED_TIMES_MIN: usize = 2;
 /// Any other join keeps no more pairs than so many for each row of its larger side.
 const PAIRS_A_ROW_MAX: usize = 2;
+/// Likewise for each row before a series.
+const PAIRS_A_SERIES_MAX: usize = 16;
 
 /// An index of a node that is no copy, by these keys, each with whether NULL matches NULL.
 pub struct KnownIndex {
@@ -64,6 +69,20 @@ fn as_a_set(plan: &Plan, wanted: &Columns) -> Plan {
         _ => {}
     }
     own
+}
+
+/// The rows before a stream's first series, and the steps from there on, if those join nothing and make no `wanted` column.
+fn before_series<'s>(stream: &'s Stream, wanted: &Columns) -> Option<(Stream, &'s [Step])> {
+    let [Pass { from, steps }] = &stream.passes[..] else { return None };
+    let (before, later) = steps.split_at(steps.iter().position(Step::fans_out)?);
+    let mut plan = &stream.plan;
+    for step in later.iter().rev() {
+        let is_own = step.probe.is_none() && discriminant(plan) == discriminant(&step.operator);
+        (is_own && step.defines().iter().all(|column| !wanted.contains(column))).then_some(())?;
+        plan = plan.each_input().next()?;
+    }
+    let passes = vec![Pass { from: *from, steps: before.to_vec() }];
+    Some((Stream { plan: plan.clone(), passes, within: None }, later))
 }
 
 /// Whether the operators that make its rows one by one may make several of one.
@@ -105,8 +124,9 @@ impl Wirer<'_> {
         (left, right): (&Plan, &Plan),
         on: &[Expr],
         conditions: &[Expr],
-        read: &Columns,
+        wanted: &Columns,
     ) -> Result<Stream> {
+        let read: &Columns = &on.iter().chain(conditions).flat_map(Expr::columns).chain(wanted.clone()).collect();
         let (mut stream, mut columns, right) = self.sides([left, right], on, read)?;
         let probed = |wirer: &mut Wirer, stream: Stream, on: &[Expr]| {
             let stream = wirer.probe(stream, JoinKind::Inner, right, on)?;
@@ -127,6 +147,22 @@ impl Wirer<'_> {
         let is_large = !keys.is_empty() && partners >= self.shrink(LINKED_ROWS_MIN);
         if !(is_search || is_large) || rows > COPIED_TERMS_MAX || stream.within.is_some() {
             return probed(self, stream, on);
+        }
+
+        // A series' rows are several times its source's, and mostly have no partner, so they are not worth keeping.
+        if let Some((before, later)) = before_series(&stream, wanted) {
+            let (count, columns) = (self.nodes.len(), before.plan.columns());
+            let read = later.iter().fold(read.clone(), |read, step| &read | &step.operator.reads());
+            let left = match self.kept(before, &columns, &read) {
+                Err(error) if error.code == Code::OUT_OF_MEMORY => {
+                    self.forget(count);
+                    return probed(self, stream, on);
+                }
+                left => left?,
+            };
+            let found = probed(self, later.iter().cloned().fold(self.numbered(left), Stream::then), on)?;
+            let pairs_max = rows.max(partners) * PAIRS_A_SERIES_MAX;
+            return Ok(self.pairs(found.clone(), [left, right], pairs_max)?.unwrap_or(found));
         }
 
         let (count, mut on, fans_out) = (self.nodes.len(), on.to_vec(), stream.fans_out());
@@ -272,8 +308,19 @@ impl Wirer<'_> {
         let takes_first = self.nodes[right].first_match.is_some();
         let (is_unique, mut index_bytes) =
             (index.is_unique(), if is_shared { 0 } else { index_bytes(right_rows, keys.len()) });
-        let probe =
-            Probe { kind, right, keys, rest, index, index_bytes, is_unique, takes_first, link: None, lonely: None };
+        let probe = Probe {
+            kind,
+            right,
+            keys,
+            rest,
+            index,
+            index_bytes,
+            is_unique,
+            takes_first,
+            link: None,
+            lonely: None,
+            by_key: None,
+        };
         let scanned = self.numbered(right).plan;
         for pass in &mut stream.passes {
             let is_in_dimension = |table: &Table| {
@@ -285,6 +332,9 @@ impl Wirer<'_> {
             let mut own = Probe { index_bytes: std::mem::take(&mut index_bytes), ..probe.clone() };
             if right_rows > 0 && (takes_first || !(left_keys.is_empty() || is_soon_joined)) {
                 self.at_baseline(|scene| own.link(pass, (&scanned, on), scene))?;
+            }
+            if own.link.is_none() && pass.steps.iter().any(|step| matches!(step.operator, Plan::Series { .. })) {
+                own.by_key = self.at_baseline(|scene| RowsByKey::build(pass, &own.keys, scene))?.map(Arc::new);
             }
             pass.steps.push(Step { operator: Plan::unit().join(kind, scanned.clone(), on.to_vec()), probe: Some(own) });
         }

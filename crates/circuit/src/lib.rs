@@ -25,7 +25,7 @@
 //! | a recursion | a node for each round | `rounds` |
 //! | anything else | nothing: it is run whole if an input has changed | `scene` |
 //!
-//! A pass also keeps each source row's partner in a join (`link`, `joins`), or the first of its candidates (`first_match`). The term executor does all the computing, so a pass is a small
+//! A pass also keeps each source row's partner in a join (`link`, `joins`), the first of its candidates (`first_match`), or after a series its keys (`by_key`). The term executor does all the computing, so a pass is a small
 //! plan over frames, in which kept numbers stand for the keys that a scenario has not altered.
 //!
 //! When the terms themselves change, a circuit stays as it is and keeps a backlog (`follow`).
@@ -36,6 +36,7 @@
 //! missed. One that is raised may be of a row that the plan would have spared, and has to be confirmed by the plan itself.
 
 mod altered;
+mod by_key;
 mod change;
 mod first;
 mod first_match;

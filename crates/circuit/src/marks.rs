@@ -9,12 +9,14 @@ use std::rc::Rc;
 use algebra::{Plan, prune};
 use arrow::buffer::ScalarBuffer;
 use exact::{Columns, Expr, Result};
+use itertools::Itertools;
 use term_executor::Inputs;
 use term_executor::factored::{Glut, Reached, RowSet, Table};
 
 use crate::altered::{Altered, Cause};
 use crate::node::{Node, Part};
 use crate::pass::{Pass, Picked, Probe, Step, Way};
+use crate::rule::Rule;
 use crate::scene::{Scene, View};
 use crate::values::ascending;
 
@@ -29,6 +31,8 @@ const CACHED_ROWS_MAX: usize = 1 << 17;
 const CACHED_STRIP_COST: usize = 4;
 /// Where this share of a right side has changed, all rows are taken to have a changed partner.
 const UNSOUGHT_SHARE_MIN: f64 = 0.9;
+/// To search for the rows of one changed partner costs as much as so many rows of either side do in a run of all.
+const SOUGHT_PARTNER_COST: usize = 8;
 /// Rows are scattered if each strip that has any has fewer on average.
 const DENSE_STRIP_ROWS_MIN: usize = 12;
 
@@ -67,8 +71,8 @@ impl Marks {
     pub fn cost(&self, node: &Node) -> f64 {
         let (glut, gap_cost) = (Marks::glut(node, 1.0), if node.rows() <= CACHED_ROWS_MAX { 0 } else { GAP_COST });
         let of_part = |(_, rows): (usize, &RowSet)| {
-            let gaps = rows.strips.windows(2).filter(|pair| pair[1].start - pair[0].start > NEAR_ROWS_MAX).count();
-            glut.weight(rows) + gaps * gap_cost
+            let gaps = || rows.strips.windows(2).filter(|pair| pair[1].start - pair[0].start > NEAR_ROWS_MAX).count();
+            glut.weight(rows) + if rows.is_one_range() { 0 } else { gaps() * gap_cost }
         };
         self.parts().map(of_part).sum::<usize>() as f64
     }
@@ -168,15 +172,21 @@ impl Pass {
             Cause::Unknown | Cause::Holds(_, Expr::Literal(exact::Value::Bool(true), _)) => true,
             Cause::Source => scene.change(self.from).is_some_and(|it| it.rows.len() as f64 > rows_max),
             Cause::Partner(at) if self.has_all_partners_changed(*at, scene) => true,
+            Cause::Partner(at) if !altered.links[*at] && self.is_search_dearer(*at, scene) => {
+                scene.note(Rule::Unsought);
+                true
+            }
             _ => from.rows() < scene.thresholds().shrink(SEARCHED_ROWS_MIN),
         };
         if altered.causes.iter().any(is_unsearched) {
             return Ok(Marks::all(from));
         }
         let mut marks = self.gone(scene);
-        for cause in &altered.causes {
+        // If one cause marks a glut, all searches before it were in vain.
+        let share = |cause: &Cause| if let Cause::Partner(at) = cause { self.changed_share(*at, scene) } else { 0.0 };
+        for cause in altered.causes.iter().sorted_by(|a, b| share(b).total_cmp(&share(a))) {
             let own = match cause {
-                Cause::Holds(at, condition) => self.where_holds(*at, condition, glut, scene),
+                Cause::Holds(at, condition) => self.where_holds((*at, condition), &Marks::all(from), glut, scene),
                 Cause::Partner(at) => self.with_changed_partner(*at, altered, scene),
                 _ => {
                     let read = self.read_from(0, &altered.wanted);
@@ -204,18 +214,48 @@ impl Pass {
         })
     }
 
-    pub fn where_holds(&self, at: usize, condition: &Expr, glut: Glut, scene: &mut Scene) -> Result<Marks> {
+    /// How many rows of a join's right side have changed, and how many it had.
+    fn changed_partners(&self, at: usize, scene: &Scene) -> (usize, usize) {
+        let right = self.steps[at].probe.as_ref().expect("it is a join").right;
+        (scene.change(right).map_or(0, |change| change.count()), scene.nodes[right].rows())
+    }
+
+    fn changed_share(&self, at: usize, scene: &Scene) -> f64 {
+        let (changed, all) = self.changed_partners(at, scene);
+        changed as f64 / all.max(1) as f64
+    }
+
+    /// Whether a search for the rows of a join's changed partners would cost more than a run of all rows, or could spare few of them.
+    fn is_search_dearer(&self, at: usize, scene: &Scene) -> bool {
+        let ((changed, partners), rows) = (self.changed_partners(at, scene), scene.nodes[self.from].rows());
+        changed > rows || changed * scene.thresholds().shrink(SOUGHT_PARTNER_COST) > rows + partners
+    }
+
+    /// Those `among` some rows of the source that bring the step at this place a row of which the condition holds.
+    pub fn where_holds(
+        &self,
+        (at, condition): (usize, &Expr),
+        among: &Marks,
+        glut: Glut,
+        scene: &mut Scene,
+    ) -> Result<Marks> {
         let links = self.links();
         let way = Way { view: View::Before, links: &links[..at], numbering: None };
         let rows = self.slice(at, condition.columns(), way, scene)?;
-        self.reached(rows.filter(vec![condition.clone()]), way, (Inputs::new(), glut), scene)
+        self.reached(rows.filter(vec![condition.clone()]), (way, among), (Inputs::new(), glut), scene)
     }
 
-    /// The rows of the source that give the plan any row.
-    pub fn reached(&self, plan: Plan, way: Way, (given, glut): (Inputs, Glut), scene: &mut Scene) -> Result<Marks> {
+    /// Likewise those that give the plan any row.
+    pub fn reached(
+        &self,
+        plan: Plan,
+        (way, among): (Way, &Marks),
+        (given, glut): (Inputs, Glut),
+        scene: &mut Scene,
+    ) -> Result<Marks> {
         let from = &scene.nodes[self.from];
         let plan = prune(plan.keep(vec![from.number]));
-        let inputs = self.inputs(&plan, Picked::Marked(&Marks::all(from)), way, given, scene)?;
+        let inputs = self.inputs(&plan, Picked::Marked(among), way, given, scene)?;
         let (mut marks, mut numbers) = (Marks::none(from), vec![]);
         for reached in scene.runner.reached(&plan, &inputs, from.number, glut)? {
             match reached {

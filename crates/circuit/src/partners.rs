@@ -21,7 +21,7 @@ use crate::pass::{Pass, Probe, Way};
 use crate::rule::Rule;
 use crate::scene::{Scene, View, computed};
 use crate::tables::{columns_of, joined};
-use crate::values::bits_of;
+use crate::values::{bits_of, is_none_of};
 
 /// The values of so few changed partners are written into a join's conditions, which mostly leaves little of those. Keys alone are soon
 /// looked up.
@@ -107,7 +107,8 @@ impl Pass {
 
         let (mut valued, mut tested) =
             (change.rows_in(&(&handed_on | &deciding)), change.rows_in(&(&read | &deciding)));
-        let mut bounded = Vec::from_iter(tested.extract_if(.., |row| valued.binary_search(row).is_err()));
+        let mut bounded: Vec<u32>;
+        (bounded, tested) = tested.into_iter().partition(is_none_of(&valued, right.rows()));
         let has_same_keys = probe.keys.iter().all(|key| key.right.columns().is_disjoint(&change.altered));
         // A pair that passes neither test may still fail in the new one.
         if on.iter().any(Expr::can_fail) || !(has_same_keys || bounded.len() <= spelled_max(probe, scene)) {
@@ -125,10 +126,23 @@ impl Pass {
         versions.extend(has_tail.then(|| scene.tail(probe.right, &own)));
         versions.extend(probe.link.is_none().then(|| scene.some_rows(probe.right, View::Before, &valued, &own)));
         let mut sought = vec![Sought { rows: joined(versions, &own), on: on.clone(), new: None }];
+        let among = match &probe.by_key {
+            Some(by_key) => {
+                let bounded =
+                    [View::Before, View::After].map(|view| scene.some_rows(probe.right, view, &bounded, &own));
+                let partners = joined([&[sought[0].rows.clone()], &bounded[..]].concat(), &own);
+                scene.note(Rule::ByKey);
+                by_key.near(&partners, &probe.keys, &scene.nodes[self.from], scene)?
+            }
+            None => Marks::all(&scene.nodes[self.from]),
+        };
+        if among.count() == 0 {
+            return Ok(among);
+        }
         // The search stops at a row's first partner and takes conditions in any order, where a scan computes every pair.
         let failing = match failing_pairs(&on, &own) {
             Some(on) => {
-                self.matching(at, probe, vec![Sought { rows: sought[0].rows.clone(), on, new: None }], scene)?
+                self.matching((at, probe), vec![Sought { rows: sought[0].rows.clone(), on, new: None }], &among, scene)?
             }
             None => Marks::none(&scene.nodes[self.from]),
         };
@@ -142,7 +156,7 @@ impl Pass {
             scene.note(Rule::Between);
         }
 
-        let mut marks = self.matching(at, probe, sought, scene)?;
+        let mut marks = self.matching((at, probe), sought, &among, scene)?;
         if probe.link.is_none() {
             return Ok(marks.or(&failing));
         }
@@ -172,8 +186,14 @@ impl Pass {
         Marks::from_iter((0..from.parts.len()).map(|part| link.leading_to(part, &partners))).and(&Marks::all(from))
     }
 
-    /// The rows that bring the join at this place one which finds any of those.
-    fn matching(&self, at: usize, probe: &Probe, sought: Vec<Sought>, scene: &mut Scene) -> Result<Marks> {
+    /// Those `among` some rows that bring the join at this place one which finds any of the `sought`.
+    fn matching(
+        &self,
+        (at, probe): (usize, &Probe),
+        sought: Vec<Sought>,
+        among: &Marks,
+        scene: &mut Scene,
+    ) -> Result<Marks> {
         let (mut marks, mut tests) = (Marks::none(&scene.nodes[self.from]), vec![]);
         for Sought { rows, on, new } in sought.into_iter().filter(|it| it.rows.rows > 0) {
             if rows.rows <= spelled_max(probe, scene) {
@@ -189,11 +209,11 @@ impl Pass {
             let left = self.slice(at, on.iter().flat_map(Expr::columns).collect(), way, scene)?;
             let plan = left.join(JoinKind::Semi, scan(source.clone(), columns.iter().copied()), on);
             let given = Inputs::from([(source, computed(vec![rows.into()], &columns))]);
-            marks = marks.or(&self.reached(plan, way, (given, Glut::NEVER), scene)?);
+            marks = marks.or(&self.reached(plan, (way, among), (given, Glut::NEVER), scene)?);
             scene.note(Rule::JoinedPartners);
         }
         if !tests.is_empty() {
-            marks = marks.or(&self.where_holds(at, &Expr::any(tests).simplify()?, Glut::NEVER, scene)?);
+            marks = marks.or(&self.where_holds((at, &Expr::any(tests).simplify()?), among, Glut::NEVER, scene)?);
             scene.note(Rule::SpelledPartners);
         }
         Ok(marks)

@@ -9,13 +9,14 @@ use keys::ranks::ABSENT;
 use term_executor::Inputs;
 use term_executor::factored::{Frame, RowSet, Table};
 
+use crate::by_key::RowsByKey;
 use crate::groups::Numbering;
 use crate::link::Link;
 use crate::marks::Marks;
 use crate::node::{Node, NodeId, PASS_SOURCE, scan, source_of};
 use crate::scene::{Scene, View, computed};
 use crate::tables::joined;
-use crate::values::{ascending, look_up};
+use crate::values::{ascending, is_none_of, look_up};
 
 /// Marked rows are copied into one table if they are no more than one in so many of a table's, or so many terms of several segments.
 const GATHERED_ONE_IN: usize = 4;
@@ -55,6 +56,8 @@ pub struct Probe {
     pub link: Option<Link>,
     /// With a link by the keys alone: those of the source's rows that have no partner.
     pub lonely: Option<Arc<Index>>,
+    /// Without a link, if the keys come of a series.
+    pub by_key: Option<Arc<RowsByKey>>,
 }
 
 /// One way to run a pass.
@@ -272,7 +275,11 @@ impl Pass {
         if let Some(change) = change {
             let has_other_keys = probe.keys.iter().any(|key| !key.right.columns().is_disjoint(&change.altered));
             rows.extend(change.rows.iter().filter(|_| has_other_keys));
-            rows.retain(|row| change.gone.binary_search(row).is_err());
+            rows.retain(is_none_of(&change.gone, count));
+        }
+        // To copy so many costs more than to read all where they lie.
+        if rows.len() * scene.thresholds().shrink(PARTNERS_A_ROW_MIN) > count {
+            return Ok(Inputs::new());
         }
         Ok(scene.only(probe.right, &[(way.view, ascending(rows, count))]))
     }
@@ -429,7 +436,10 @@ impl Pass {
     }
 
     pub fn size_bytes(&self) -> usize {
-        let bytes = |probe: &Probe| probe.index_bytes + probe.link.as_ref().map_or(0, Link::size_bytes);
+        let bytes = |probe: &Probe| {
+            let by_key = probe.by_key.as_deref().map_or(0, RowsByKey::size_bytes);
+            probe.index_bytes + probe.link.as_ref().map_or(0, Link::size_bytes) + by_key
+        };
         self.steps.iter().filter_map(|step| step.probe.as_ref()).map(bytes).sum()
     }
 }

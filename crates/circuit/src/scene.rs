@@ -1,5 +1,6 @@
 //! One scenario on its way through the nodes.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Instant;
 
@@ -37,7 +38,7 @@ pub struct Scene<'a> {
     /// How many rows of its inputs the present node has computed again.
     pub recomputed: usize,
     /// Those that it has used.
-    rules: BTreeSet<Rule>,
+    rules: RefCell<BTreeSet<Rule>>,
     work: Vec<Work>,
 }
 
@@ -59,13 +60,13 @@ impl<'a> Scene<'a> {
             fresh,
             runner,
             recomputed: 0,
-            rules: BTreeSet::new(),
+            rules: RefCell::default(),
             work: vec![],
         }
     }
 
-    pub fn note(&mut self, rule: Rule) {
-        self.rules.insert(rule);
+    pub fn note(&self, rule: Rule) {
+        self.rules.borrow_mut().insert(rule);
     }
 
     pub fn thresholds(&self) -> Thresholds {
@@ -132,8 +133,7 @@ impl<'a> Scene<'a> {
             now => Some(now.change().map_or(0, Change::count) as u64),
         };
         let (kind, recomputed) = (node.kind.name().into(), std::mem::take(&mut self.recomputed) as u64);
-        let rules =
-            std::mem::take(&mut self.rules).into_iter().chain(node.rule).map(|rule| rule.name().into()).collect();
+        let rules = self.rules.take().into_iter().chain(node.rule).map(|rule| rule.name().into()).collect();
         let (rows, took) = (node.rows() as u64, began.elapsed());
         self.work.push(Work { node: id, kind, rows, recomputed, changed, rules, took });
         self.now.push(now);
@@ -252,7 +252,7 @@ impl<'a> Scene<'a> {
     pub fn frame(&self, id: NodeId, part: usize, view: View, columns: &Columns) -> Result<Frame> {
         let node = &self.nodes[id];
         let mut frame = match (&node.table, &node.plan) {
-            _ if let Some(leaf) = &node.leaf => leaf.frame(columns, self.edits(view)),
+            _ if let Some(leaf) = &node.leaf => leaf.frame(columns, view, self),
             (None, Plan::Scan { source, columns: stored }) => {
                 let own = &node.parts[part];
                 let terms = match self.leaf(source)?.get(part) {

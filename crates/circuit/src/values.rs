@@ -98,6 +98,16 @@ pub fn ascending(mut numbers: Vec<u32>, count: usize) -> Vec<u32> {
     numbers
 }
 
+/// What tells whether a number is none of these, which ascend and are below `count`.
+pub fn is_none_of(numbers: &[u32], count: usize) -> impl Fn(&u32) -> bool {
+    /// With so many possible numbers for each of those, a search is quicker than to clear their bits.
+    const SEARCHED_ONE_IN: usize = 4096;
+    let bits = (count <= numbers.len() * SEARCHED_ONE_IN).then(|| bits_of(numbers, count));
+    move |number| {
+        bits.as_ref().map_or_else(|| numbers.binary_search(number).is_err(), |bits| !bits.value(*number as usize))
+    }
+}
+
 /// What finds the places of numbers among these, which ascend and are below `count`. Any other is `ABSENT`.
 pub fn places_among(numbers: &[u32], count: usize) -> impl Fn(&[u32]) -> Vec<u32> {
     /// With so many possible numbers for each of those, a search is quicker than to clear a table.

@@ -238,12 +238,12 @@ impl Wirer<'_> {
             }
             Plan::Recursion { inputs, recursion } if has_rounds(recursion) => return self.rounds(inputs, recursion),
             Plan::Join { kind: JoinKind::Inner, left, right, on } => {
-                return self.inner_join((left, right), on, &[], &read);
+                return self.inner_join((left, right), on, &[], wanted);
             }
             Plan::Filter { input, conditions }
                 if let Plan::Join { kind: JoinKind::Inner, left, right, on } = &**input =>
             {
-                return self.inner_join((left, right), on, conditions, &(&read | &input.reads()));
+                return self.inner_join((left, right), on, conditions, wanted);
             }
             Plan::Filter { input, .. }
             | Plan::Extend { input, .. }

@@ -112,6 +112,7 @@ impl Groups {
                 let right_rows = scene.nodes[probe.right].rows();
                 probe.link =
                     probe.link.take().map(|link| link.sorted(&sorted, &scene.nodes[id], right_rows, thresholds));
+                probe.by_key = probe.by_key.take().map(|own| own.sorted(&sorted, &scene.nodes[id]).into());
             }
             if let Some(groups) = &mut found[at] {
                 *groups = sorted.moved(groups).into();

@@ -11,13 +11,18 @@
 //!
 //! A changed price then marks whole cells, which are found without reading a term. What a cell decides is computed once for it.
 //! Other dimensions keep their codes, and a large one that may be edited gets an index from its rows to their strips.
+//!
+//! A large dimension is dear to read: a join is made for each of its rows, and each term then misses the cache. Yet a scenario that edits
+//! only plans needs nothing of 50,000 customers but their 200 plans. So the columns that lead to one edit also get a narrow dimension of
+//! their own, a *shortcut*, which serves a run that reads no others of the large one.
 
 mod moves;
 mod unsorted;
 
-use algebra::{Edits, Plan, Vary};
+use algebra::{Plan, Vary};
 use arrow::buffer::ScalarBuffer;
 use exact::{Column, Columns, Expr, Result, Vector, lanes};
+use itertools::Itertools;
 use term_executor::factored::{Codes, Dimension, Frame, Runs, StoredColumn, Table};
 
 use self::moves::Moves;
@@ -25,7 +30,8 @@ use self::unsorted::Unsorted;
 use crate::marks::Marks;
 use crate::node::{Kind, Node, packed_bytes};
 use crate::pass::Pass;
-use crate::scene::Scene;
+use crate::rule::Rule;
+use crate::scene::{Scene, View};
 use crate::tables::{columns_of, tidied};
 
 /// Fewer terms are run whole in about the time that it takes to find some.
@@ -38,12 +44,16 @@ const KEY_ROWS_MIN: usize = 8;
 const BUCKET_ROWS: usize = 1 << 15;
 /// Segments are not copied unless that makes their cells so many times longer.
 const GAIN_MIN: usize = 2;
+/// A dimension of so many rows gets a shortcut that has so many times fewer.
+const LARGE_DIMENSION_ROWS_MIN: usize = 1 << 11;
+const SHORTCUT_GAIN_MIN: usize = 16;
 
 pub struct Leaf {
     rows: usize,
     /// Some of its columns are also in a dimension.
     cells: (Runs, Table),
     dimensions: Vec<(Codes, Table)>,
+    shortcuts: Vec<(Codes, Table)>,
     stored: Vec<(Column, StoredColumn)>,
     /// Those that are made of no integers.
     loose: Vec<(Column, Vector)>,
@@ -127,13 +137,24 @@ impl Leaf {
         let lasts = lanes::map(&Runs::of_codes(&leading.all_ids()).ends, |end| end - 1);
         let leading = Runs::numbered(lanes::take(&runs.ends, &lasts, 0));
         let (rows, cells) = (from.rows(), (Runs::numbered(runs.ends), table));
-        let mut leaf = Leaf { rows, cells, dimensions: vec![], stored: vec![], loose: vec![], varies };
-        leaf.fill(&terms, &moves, &whole.iter().flatten().copied().collect(), from)?;
+        let mut leaf =
+            Leaf { rows, cells, dimensions: vec![], shortcuts: vec![], stored: vec![], loose: vec![], varies };
+        let unlinked = pass.steps.iter().filter_map(|step| step.probe.as_ref()).filter(|probe| probe.link.is_none());
+        let keys =
+            unlinked.map(|probe| pass.source_of(probe.keys.iter().flat_map(|key| key.left.columns()).collect(), from));
+        let together = Vec::from_iter(keys.chain(leaf.varies.iter().map(|(_, read)| read.clone())));
+        leaf.fill(&terms, &moves, (&whole.iter().flatten().copied().collect(), &together), from)?;
         Ok(Some(Sorted { leaf, moves, live, leading }))
     }
 
-    /// Takes in the columns that the cells lack. `sought` are those by which rows may be looked for.
-    fn fill(&mut self, terms: &Unsorted, moves: &Moves, sought: &Columns, from: &Node) -> Result<()> {
+    /// Takes in the columns that the cells lack. `sought` are those by which rows may be looked for, and some are read `together`.
+    fn fill(
+        &mut self,
+        terms: &Unsorted,
+        moves: &Moves,
+        (sought, together): (&Columns, &[Columns]),
+        from: &Node,
+    ) -> Result<()> {
         let (runs, cells) = &mut self.cells;
         let firsts = Vec::from_iter((0..runs.count()).map(|cell| runs.rows_of(cell).start as u32));
         let (mut factored, thresholds) = (Columns::new(), terms.scene.thresholds());
@@ -146,7 +167,18 @@ impl Leaf {
                     cells.attach(by_cell, table);
                 } else {
                     let is_sought = !(&(&columns & sought) - &columns_of(cells)).is_empty();
-                    self.dimensions.push((Codes::to_keep(&codes, is_sought, thresholds), table));
+                    let kept = Codes::to_keep(&codes, is_sought, thresholds);
+                    // Runs are looked up once each.
+                    if kept.runs().is_none() && table.rows >= thresholds.shrink(LARGE_DIMENSION_ROWS_MIN) {
+                        let parts = together.iter().map(|own| own & &columns).filter(|own| !cells.has_all(own));
+                        for classes in parts.unique().map(|own| table.classes(&own)) {
+                            if classes.keys.rows * thresholds.shrink(SHORTCUT_GAIN_MIN) < table.rows {
+                                let codes = Codes::to_keep(&classes.ids_of(&codes), is_sought, thresholds);
+                                self.shortcuts.push((codes, classes.keys));
+                            }
+                        }
+                    }
+                    self.dimensions.push((kept, table));
                 }
                 factored.extend(columns);
             }
@@ -174,12 +206,12 @@ impl Leaf {
         self.rows
     }
 
-    /// Those of the columns that it has, as suits these edits.
-    pub fn frame(&self, columns: &Columns, edits: &Edits) -> Frame {
+    /// Those of the columns that it has, as suits the edits of this view.
+    pub fn frame(&self, columns: &Columns, view: View, scene: &Scene) -> Frame {
         let (mut frame, (runs, cells)) = (Frame::new(self.rows), &self.cells);
         let mut by_cell = columns & &columns_of(cells);
         // A statement is computed once for each row of a dimension, if that has all that it reads.
-        for (_, read) in self.varies.iter().filter(|(vary, _)| edits.at(vary).next().is_some()) {
+        for (_, read) in self.varies.iter().filter(|(vary, _)| scene.edits(view).at(vary).next().is_some()) {
             let read = read & columns;
             for (_, table) in &self.dimensions {
                 if read.iter().any(|column| table.has(*column) && !cells.has(*column)) {
@@ -191,9 +223,13 @@ impl Leaf {
             frame.add_dimension(runs.clone().into(), cells.project(&by_cell));
         }
         let others = columns - &by_cell;
-        for (codes, table) in &self.dimensions {
-            if others.iter().any(|column| table.has(*column)) {
-                frame.add_dimension(codes.clone(), table.project(&others));
+        for dimension in &self.dimensions {
+            let read: Columns = others.iter().copied().filter(|column| dimension.1.has(*column)).collect();
+            if !read.is_empty() {
+                let shortcuts = self.shortcuts.iter().filter(|(_, table)| table.has_all(&read));
+                let shortcut = shortcuts.min_by_key(|(_, table)| table.rows).inspect(|_| scene.note(Rule::Shortcut));
+                let (codes, table) = shortcut.unwrap_or(dimension);
+                frame.add_dimension(codes.clone(), table.project(&read));
             }
         }
         for (column, stored) in self.stored.iter().filter(|(column, _)| columns.contains(column)) {
@@ -207,7 +243,8 @@ impl Leaf {
 
     pub fn size_bytes(&self) -> usize {
         let cells = Codes::from(self.cells.0.clone()).size_bytes() + self.cells.1.size_bytes();
-        let dimensions = self.dimensions.iter().map(|(codes, table)| codes.size_bytes() + table.size_bytes());
+        let dimensions =
+            self.dimensions.iter().chain(&self.shortcuts).map(|(codes, table)| codes.size_bytes() + table.size_bytes());
         let stored = self.stored.iter().map(|(_, stored)| packed_bytes(stored));
         cells + dimensions.chain(stored).chain(self.loose.iter().map(|(_, own)| own.size_bytes())).sum::<usize>()
     }

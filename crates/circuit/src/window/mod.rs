@@ -21,6 +21,10 @@ use crate::scene::{Scene, number_vector};
 use crate::tables::joined;
 use crate::values::{ascending, bits_of, index, index_bytes, look_up, places_among};
 
+/// Where more of the rows move, the kept order spares nothing, and a scan need not even sort them if only leaders are read.
+const MOVED_SHARE_MAX: f64 = 0.6;
+const MOVED_ROWS_FEW: usize = 1 << 12;
+
 pub struct Partitions {
     input: NodeId,
     /// With the baseline's parameters.
@@ -112,6 +116,11 @@ impl Partitions {
             _ => return Ok(None),
         };
         let (mut change, moved) = (below.of(node.base()), self.moved(below));
+        let moved_max =
+            scene.thresholds().shrink(MOVED_ROWS_FEW).max((self.order.len() as f64 * MOVED_SHARE_MAX) as usize);
+        if !node.is_referred_to && moved.len() > moved_max {
+            return Ok(None);
+        }
         let is_reordered = below.tail.rows > 0 || !moved.is_empty();
         let has_same_rows = !is_reordered && below.gone.is_empty();
         let mut window = self.window.clone();

@@ -61,6 +61,14 @@ fn check(seed: u64) -> Vec<String> {
     compare(seed, drawer, (&open, leaves), limits)
 }
 
+/// The same for a join after a series.
+fn check_series(seed: u64) -> Vec<String> {
+    let mut drawer = Drawer::new(StdRng::seed_from_u64(seed));
+    let (leaves, open) = (drawer.leaves(), algebra::prune(drawer.join_after_series()));
+    let limits = limits(Thresholds::shrunk_by(*[1, 100, 1000, 1 << 20].choose(&mut drawer.rng).unwrap()));
+    compare(seed, drawer, (&open, leaves), limits)
+}
+
 /// Under some scenarios that it draws.
 fn compare(seed: u64, mut drawer: Drawer, (open, mut leaves): (&Plan, Inputs), limits: Limits) -> Vec<String> {
     let baseline = Edits { parameters: PARAMETERS.to_vec(), ..Edits::default() };
@@ -122,7 +130,9 @@ fn chosen_seeds_reach_every_rule() {
     const USES_MIN: usize = 10;
     let mut uses = BTreeMap::from_iter(Rule::ALL.iter().map(|rule| (rule.name(), 0)));
     let of_leaves = chosen(600).chain(leaves::RARE_SEEDS).flat_map(leaves::check);
-    chosen(1000).flat_map(check).chain(of_leaves).for_each(|rule| *uses.get_mut(&*rule).unwrap() += 1);
+    let of_series = chosen(200).flat_map(check_series);
+    let of_leaves = of_leaves.chain(chosen(60).flat_map(leaves::check_large_dimension));
+    chosen(1000).flat_map(check).chain(of_leaves).chain(of_series).for_each(|rule| *uses.get_mut(&*rule).unwrap() += 1);
     println!("{uses:#?}");
     assert!(std::env::var("SEEDS").is_ok() || uses.values().all(|uses| *uses >= USES_MIN));
 }

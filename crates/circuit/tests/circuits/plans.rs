@@ -212,6 +212,27 @@ impl Drawer {
         if self.chance(0.3) { self.operator(groups) } else { groups }
     }
 
+    /// A join whose key comes of a series, as that of a number's prefixes does, and an operator above it.
+    pub fn join_after_series(&mut self) -> Plan {
+        let (table, place) = (self.rng.random_range(1..3), self.fresh.column(Type::Int8));
+        let (left, right) = (self.table(0), self.table(table));
+        let (ours, theirs) = (left.columns(), right.columns());
+        let stop = call(Function::Modulo, [self.whole(&ours, true), int(4)]);
+        let key = call(Function::Add, [self.number(&ours, true), call(Function::Multiply, [place.into(), int(3)])]);
+        let partner = if self.chance(0.5) { theirs[0].into() } else { self.number(&theirs, false) };
+        let equal = if self.chance(0.2) { Function::Same } else { Function::Equal };
+        let mut on = vec![call(equal, [key, partner])];
+        if self.chance(0.3) {
+            on.push(call(Function::Less, [self.whole(&ours, true), self.number(&theirs, false)]));
+        }
+        let kind = [JoinKind::Left, JoinKind::Semi, JoinKind::Anti].get(self.rng.random_range(0..8)).copied();
+        let pairs =
+            left.series(place, Series::new(int(0), stop, int(1))).join(kind.unwrap_or(JoinKind::Inner), right, on);
+        let columns = pairs.columns().into_iter().filter(|column| *column != place || self.chance(0.2)).collect();
+        let pairs = pairs.keep(columns);
+        if self.chance(0.6) { self.aggregate(pairs) } else { self.operator(pairs) }
+    }
+
     pub fn over(&mut self, table: usize, operators: usize) -> Plan {
         let first = self.table(table);
         (0..operators).fold(first, |plan, _| self.operator(plan))

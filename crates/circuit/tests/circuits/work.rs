@@ -1,8 +1,8 @@
 //! How little a circuit computes.
 
 use algebra::{Edit, Edits, Fresh, JoinKind, Plan, SortKey, Source, Thresholds, Vary, Window};
-use circuit::{Circuit, Report};
-use exact::{Aggregate, Column, Expr, Fold, Function, Type, Value, WindowCall, WindowFunction};
+use circuit::{Circuit, Report, Rule};
+use exact::{Aggregate, Column, Expr, Fold, Function, Series, Type, Value, WindowCall, WindowFunction};
 use term_executor::{Inputs, Layout, Part};
 
 use crate::plans::{TYPES, call, int, positions, segment, value};
@@ -136,6 +136,45 @@ fn an_edited_bound_reaches_only_the_calls_whose_first_band_may_change() {
     let open = total(pairs.aggregate(vec![call_has[0]], vec![least.clone()]), least.0.into(), &mut fresh);
     let count = recomputed_by(&open, &leaves, 1, raised(6, 2, 0));
     assert!((40..60).contains(&count), "{count}");
+}
+
+fn has_used(report: &Report, rule: Rule) -> bool {
+    report.work.iter().any(|work| work.rules.contains(rule.name()))
+}
+
+#[test]
+fn a_changed_prefix_does_not_make_all_prefixes_again() {
+    let (mut leaves, mut fresh) = (Inputs::new(), Fresh::default());
+    let calls = table(0, CALLS, CUSTOMERS, &mut leaves, &mut fresh);
+    let deck = table(1, CUSTOMERS, 100, &mut leaves, &mut fresh);
+    let (call_has, deck_has, length) = (calls.columns(), deck.columns(), fresh.column(Type::Int8));
+    let prefix = call(Function::Add, [call_has[0].into(), length.into()]);
+    let prefixes = calls.series(length, Series::new(int(0), int(7), int(1)));
+    let pairs = prefixes.join(JoinKind::Inner, deck, vec![call(Function::Equal, [prefix, deck_has[0].into()])]);
+    let charge = call(Function::Multiply, [call_has[6].into(), deck_has[6].into()]);
+    let open = algebra::prune(total(pairs, charge, &mut fresh));
+    // So that the prefixes are more than a circuit copies.
+    let thresholds = Thresholds::shrunk_by(8);
+    let all = Edit::Update { set: vec![(6, int(9))], condition: true.into() };
+    for edit in [raised(6, 1, 77), raised(0, 40_000, 77), Edit::Delete { condition: of_row(77) }, all] {
+        let report = report_of(&open, &leaves, (1, edit), thresholds);
+        assert!(report.trace.rows_materialised < CALLS as u64 / 4, "{report}{}", report.trace);
+    }
+}
+
+#[test]
+fn partners_that_outnumber_the_rows_are_not_searched_for() {
+    let (mut leaves, mut fresh) = (Inputs::new(), Fresh::default());
+    let calls = table(0, CALLS, CUSTOMERS, &mut leaves, &mut fresh);
+    let customers = table(1, CUSTOMERS, 100, &mut leaves, &mut fresh);
+    let (call_has, id) = (calls.columns(), customers.columns()[0]);
+    let pairs = customers.join(JoinKind::Left, calls, vec![call(Function::Equal, [id.into(), call_has[1].into()])]);
+    let open = algebra::prune(total(pairs, call_has[6].into(), &mut fresh));
+    let is_searched = |condition| {
+        has_used(&report_of(&open, &leaves, (0, Edit::Delete { condition }), Thresholds::FULL), Rule::JoinedPartners)
+    };
+    assert!(is_searched(call(Function::Less, [positions()[0].into(), int(50)])));
+    assert!(!is_searched(call(Function::Less, [positions()[6].into(), int(5)])));
 }
 
 #[test]
