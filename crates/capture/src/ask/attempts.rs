@@ -19,7 +19,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use provenance::{Admission, Evaluation, Form, Valuation};
 use statement::{Call, LevelCache};
 
-use super::compose::{CapturePlan, compose};
+use super::compose::{CapturePlan, compose, unread_positions};
 use super::database::Database;
 use super::question::Asked;
 use super::validate::validate;
@@ -305,10 +305,11 @@ impl BoundSelect<'_> {
                 let valuation = verdict.valuation().expect("it is no rerun");
                 let levels =
                     levels::for_scenario(self.call, asked.found, asked.capture, valuation, self.may_lose_levels).await;
-                let Evaluated { mut evaluation, inputs, circuits } = match self.evaluate(&levels, valuation).await {
-                    Err(error) if self.care == Care::None => return Ok((Err(error), false)),
-                    evaluated => evaluated?,
-                };
+                let Evaluated { mut evaluation, inputs, circuits } =
+                    match self.evaluate(asked, &levels, valuation).await {
+                        Err(error) if self.care == Care::None => return Ok((Err(error), false)),
+                        evaluated => evaluated?,
+                    };
                 let plan = evaluation.plan.take();
                 is_plain &= evaluation.form == Form::Plain;
                 methods.push(Method::Terms { evaluation: Box::new(evaluation), circuits, standing: levels.standing() });
@@ -348,11 +349,12 @@ impl BoundSelect<'_> {
         Ok(Answered { flow, methods, plan: kept, began })
     }
 
-    async fn evaluate(&self, levels: &Levels<'_>, valuation: &Valuation<'_>) -> Result<Evaluated> {
+    async fn evaluate(&self, asked: &Asked<'_>, levels: &Levels<'_>, valuation: &Valuation<'_>) -> Result<Evaluated> {
         let (polynomials, settings, mut circuits) = (levels.polynomials(), &self.call.settings, None);
         let may_be_wired = self.care == Care::None && settings.circuits() && settings.fast_paths() && !self.is_long;
         if may_be_wired && let Some(wired) = polynomials.wired(valuation, cost_context(self.call)) {
-            let (own, left) = levels.ask_circuits(self.call, wired.level, valuation).boxed().await?;
+            let unread = unread_positions(self.plan, &asked.source, asked.capture.query().columns().len());
+            let (own, left) = levels.ask_circuits(self.call, wired.level, valuation, &unread).boxed().await?;
             circuits = Some(Box::new(own));
             if let Some((plan, inputs)) = left {
                 return Ok(Evaluated { evaluation: Evaluation { plan, ..wired }, inputs, circuits });

@@ -44,6 +44,18 @@ pub(super) fn compose(select: &Plan, tables: &Inputs, mut parts: Vec<CapturePlan
     Ok((algebra::prune(if is_filtered { push_down(plan) } else { plan }), inputs))
 }
 
+/// Those of a capture's so many columns that [`compose`] will prune.
+pub(super) fn unread_positions(select: &Plan, capture: &Source, count: usize) -> Vec<usize> {
+    let mut unread = Vec::from_iter(0..count);
+    algebra::prune(select.clone()).walk(&mut |operator| match operator {
+        Plan::Scan { source, columns } if source == capture => {
+            unread.retain(|position| columns.iter().all(|(own, _)| own != position))
+        }
+        _ => {}
+    });
+    unread
+}
+
 /// Whether the plan only picks and computes columns and sorts, so that there is nothing to optimise.
 fn is_projection(plan: &Plan) -> bool {
     !plan.contains(&|operator| {

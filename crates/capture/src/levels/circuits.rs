@@ -19,6 +19,7 @@ use statement::{Call, LevelCache};
 use tables::{Found, from_cluster};
 use tokio_util::sync::CancellationToken;
 
+use super::unread::narrowed;
 use super::{Attempt, Chore, Levels, Wanted, in_background};
 use crate::stored::{Capture, terms_among};
 
@@ -64,16 +65,23 @@ fn baseline_parameters(capture: &Capture) -> Vec<Value> {
 
 impl Levels<'_> {
     /// Runs a level's wired stages for a scenario, and gives the plan that is left with its inputs. Without those, the level is to be scanned.
+    /// That plan may have NULL at the positions that are `unread`.
     pub async fn ask_circuits(
         &self,
         call: &Call,
         level: usize,
         valuation: &Valuation<'_>,
+        unread: &[usize],
     ) -> Result<(Circuits, Option<(algebra::Plan, Inputs)>)> {
         let dataflow = &call.dataflow;
         let unwired = |reason, building| Ok((Circuits { stages: Err(reason), building }, None));
         let Some(snapshot) = &self.found.snapshot else { return unwired(Unwired::Needless, None) };
-        let (open, edits) = (open(snapshot.id(), self.polynomials(), level, &|id| self.input(id)), valuation.edits());
+        let (whole, edits) = (open(snapshot.id(), self.polynomials(), level, &|id| self.input(id)), valuation.edits());
+        let narrowed = narrowed(&dataflow.node.cache, whole.manifest, (whole.plan, whole.digest), unread);
+        let open = match narrowed.as_deref() {
+            Some(own) => Open { plan: &own.plan, digest: own.digest, inputs: self.inputs(own.plan.sources()), ..whole },
+            None => whole,
+        };
         let wiring = match dataflow.wiring(&open, &edits)? {
             Ok(wiring) => wiring,
             Err(reason) => return unwired(reason, None),

@@ -20,6 +20,7 @@ mod circuits;
 mod making;
 mod renewal;
 mod survey;
+mod unread;
 
 use std::fmt;
 use std::sync::Arc;

@@ -75,6 +75,45 @@ fn each_kind_of_stage_is_wired_on_one_node_and_on_several() -> Result<()> {
 }
 
 #[test]
+fn a_dear_column_is_computed_only_for_a_select_that_reads_it() -> Result<()> {
+    let items = "SELECT a, h, round(sum(x * z), 1) AS amount FROM f JOIN p USING (h) WHERE k + m = 0 AND id < 6000 GROUP BY 1, 2";
+    let mut star = Star::on(1)?;
+    for (dear, sign) in
+        [("string_agg(amount::text, ',' ORDER BY h)", "string_agg"), ("count(DISTINCT amount)", "DISTINCT")]
+    {
+        let query = format!(
+            "SELECT a, sum(amount) AS total, {dear} AS dear, max(amount) FROM ({items}) t GROUP BY 1 ORDER BY sum(h), a"
+        );
+        star.capture(&query, "UPDATE p SET z")?;
+        star.client.execute("SET level_cache = wait")?;
+        for (select, is_read) in [
+            ("SELECT sum(total) FROM c", false),
+            ("SELECT a, max FROM c LIMIT 7", false),
+            ("SELECT sum(total) FROM c WHERE dear::text LIKE '%3%'", true),
+            ("SELECT sum(c.total), max(d.dear::text) FROM c JOIN c d USING (a)", true),
+        ] {
+            let scenario = "UPDATE p SET z = z * 0.9";
+            let answer = star.client.execute(&format!("WHAT IF ({scenario}) {select}"))?;
+            let rerun = star.client.execute(&format!("WHAT IF ({scenario}) WITH c AS ({query}) {select}"))?;
+            assert!(answer.equals(&rerun, true), "{select}\n{answer}\n{rerun}");
+            let told = analyzed(&mut star, scenario, select)?;
+            assert!(is_all_wired(&told) && told.contains(sign) == is_read, "{told}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rounded_quotient_is_left_to_the_kernel() -> Result<()> {
+    let query = "SELECT m, sum(round(x / 60.0 * z, 2)) FROM f JOIN p USING (h) WHERE k = 0 AND m < 2 GROUP BY 1";
+    let mut star = Star::on(1)?;
+    star.capture(query, "UPDATE p SET z")?;
+    let told = comes_to_be_wired(&mut star, query, "UPDATE p SET z = z + 0.07");
+    assert!(told.contains("/ 60.0"), "{told}");
+    Ok(())
+}
+
+#[test]
 fn a_small_change_reads_few_terms_and_tells_where_the_time_went() -> Result<()> {
     let mut star = Star::on(1)?;
     star.capture(CHARGES, "UPDATE a SET k; UPDATE f SET x")?;
