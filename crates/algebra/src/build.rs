@@ -1,8 +1,11 @@
 //! Small expressions and plans whose types are known to fit.
 
-use exact::{Column, Expr, Function, Type, Value};
+use exact::{Batch, Column, Expr, Function, KeyIndex, Mapping, Series, Type, Value, Vector};
 
 use crate::{Fresh, JoinKind, Plan};
+
+/// More rows are not written into a plan as an expression for each value.
+const SPELLED_ROWS_MAX: usize = 4096;
 
 fn test(function: Function, args: Vec<Expr>) -> Expr {
     Expr::Call { function, args, ty: Type::Bool }
@@ -93,6 +96,28 @@ pub fn name(plan: &mut Plan, value: Expr, fresh: &mut Fresh) -> Column {
 pub fn renamed(plan: Plan, columns: &[Column]) -> Plan {
     let pairs: Vec<_> = columns.iter().zip(plan.columns()).collect();
     pairs.into_iter().fold(plan, |plan, (new, old)| plan.extend(*new, old.into())).keep(columns.to_vec())
+}
+
+/// These rows, in their order.
+///
+/// A plan is copied, pruned and walked many times on its way. So many rows stay vectors, which all copies share: the plan is a series
+/// of the rows' places, and a lookup for each column.
+pub fn listed(columns: &[Column], rows: &[Vec<Value>], fresh: &mut Fresh) -> Plan {
+    if rows.len() <= SPELLED_ROWS_MAX {
+        let literal = |(value, column): (&Value, &Column)| Expr::Literal(value.clone(), column.ty);
+        let rows = rows.iter().map(|row| row.iter().zip(columns).map(literal).collect()).collect();
+        return Plan::Values { columns: columns.to_vec(), rows };
+    }
+    let (place, count) = (fresh.column(Type::Int8), rows.len() as i64);
+    let places = KeyIndex::new(vec![Vector::narrow((1..=count).collect(), place.ty, None)], rows.len());
+    let [one, last] = [1, count].map(|number| Expr::Literal(Value::Int(number), place.ty));
+    let look_up = |plan: Plan, (column, values): (&Column, &Vector)| {
+        let function = Function::Lookup(Mapping::new(places.clone(), values, column.ty));
+        plan.extend(*column, Expr::Call { function, args: vec![place.into()], ty: column.ty })
+    };
+    let batch = Batch::from_rows(rows, columns.iter().map(|column| column.ty));
+    let series = Plan::unit().series(place, Series::new(one.clone(), last, one));
+    columns.iter().zip(&batch.columns).fold(series, look_up).keep(columns.to_vec())
 }
 
 /// Whether the plan plainly has no rows, as those for inserted rows mostly do.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use exact::{Column, Expr, Function, Result, Type, Value, ZoneRules};
 use serde::{Deserialize, Serialize};
 
-use crate::build::{choose, is_true, name, not, union};
+use crate::build::{choose, is_true, listed, name, not, union};
 use crate::{Fresh, Plan, Source, Vary};
 
 /// Stands among a [`Vary`]'s columns, as if it were a position in the table, for whether an outer join's partner is there.
@@ -144,9 +144,7 @@ impl Edited {
     /// Whole rows of a table whose columns have these types.
     pub fn values(types: impl Iterator<Item = Type>, rows: &[Vec<Value>], fresh: &mut Fresh) -> Edited {
         let row: Row = types.map(|ty| fresh.column(ty)).enumerate().collect();
-        let literal = |(value, column): (&Value, &Column)| Expr::Literal(value.clone(), column.ty);
-        let rows = rows.iter().map(|values| values.iter().zip(row.values()).map(literal).collect()).collect();
-        Edited { plan: Plan::Values { columns: row.values().copied().collect(), rows }, row }
+        Edited { plan: listed(&Vec::from_iter(row.values().copied()), rows, fresh), row }
     }
 
     /// Whether a statement's condition picks the row, which it cannot if the row is not `within` reach.

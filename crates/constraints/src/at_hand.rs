@@ -78,6 +78,8 @@ impl AtHand {
                 let AtHand { rows, unread } = known.keep(&places, keys);
                 AtHand { rows: rows.into_iter().unique().collect(), unread }
             }
+            // The places of a long list of rows, which vectors check sooner than single values do.
+            Plan::Series { series, .. } if series.stop.literal().is_some() => unknown(),
             // By which variables are repeated as often as their rows are. Twice is enough to show a key twice.
             Plan::Series { input, series, .. } => {
                 let (AtHand { rows, mut unread }, places) = of_input(input)?;

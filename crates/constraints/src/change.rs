@@ -154,9 +154,9 @@ pub(crate) fn scan(table: &Table, source: Source) -> Plan {
 
 pub(crate) fn values(table: &Table, rows: &[Vec<exact::Value>]) -> Plan {
     let columns = Vec::from_iter((0..table.columns.len()).map(|at| table.column(at)));
-    let literals =
-        |row: &Vec<_>| row.iter().cloned().zip(&columns).map(|(it, column)| Expr::Literal(it, column.ty)).collect();
-    Plan::Values { rows: rows.iter().map(literals).collect(), columns }
+    let mut fresh = Fresh::default();
+    fresh.pass(&columns);
+    algebra::build::listed(&columns, rows, &mut fresh)
 }
 
 fn picked(rows: &Plan, condition: &Expr) -> Plan {

@@ -23,6 +23,7 @@ mod declared;
 mod draft;
 mod errors;
 mod search;
+mod together;
 mod writes;
 
 use std::sync::Arc;
@@ -42,6 +43,7 @@ pub use self::declared::columns_compared;
 pub use self::draft::{CheckedRows, Draft, Made};
 use self::errors::{Breach, Occasion};
 use self::search::Search;
+pub use self::together::surely_keep;
 pub use self::writes::{check_all_rows, check_merged, check_proposed};
 
 /// The tables around a change.

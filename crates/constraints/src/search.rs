@@ -202,7 +202,7 @@ impl Search<'_> {
         self.0.call().dataflow.thresholds.shrink(FEW_KEYS)
     }
 
-    async fn has_row(self, rows: Plan) -> Result<bool> {
+    pub async fn has_row(self, rows: Plan) -> Result<bool> {
         let mark = Fresh::after([&rows]).column(Type::Bool);
         Ok(!self.first(rows.extend(mark, true.into()).aggregate(vec![mark], vec![]), 1).await?.is_empty())
     }

@@ -86,7 +86,7 @@ impl Edits<'_> {
                     branches.iter_mut().for_each(|rows| rows.update(set, condition, may_fail, fresh))
                 }
                 Edit::Delete { condition } => branches.iter_mut().for_each(|rows| rows.delete(condition)),
-                Edit::Insert { rows } => branches.push(Rows::of_values(self.fresh_row(fresh), rows)),
+                Edit::Insert { rows } => branches.push(Rows::of_values(self.fresh_row(fresh), rows, fresh)),
             }
         }
         if branches.len() == 1 {
@@ -99,10 +99,8 @@ impl Edits<'_> {
 }
 
 impl Rows {
-    fn of_values(row: Vec<Column>, rows: &[Vec<Value>]) -> Rows {
-        let literal = |(value, column): (&Value, &Column)| Expr::Literal(value.clone(), column.ty);
-        let rows = rows.iter().map(|values| values.iter().zip(&row).map(literal).collect()).collect();
-        Rows { plan: Plan::Values { columns: row.clone(), rows }, row }
+    fn of_values(row: Vec<Column>, rows: &[Vec<Value>], fresh: &mut Fresh) -> Rows {
+        Rows { plan: algebra::build::listed(&row, rows, fresh), row }
     }
 
     /// An expression over the table's positions, as one over the current values.
@@ -158,6 +156,14 @@ pub(crate) fn substituted(expr: &Expr, values: &BTreeMap<Column, Expr>) -> Expr 
 
 pub(crate) fn is_true(condition: Expr) -> Expr {
     Expr::Call { function: Function::Coalesce, args: vec![condition, false.into()], ty: Type::Bool }
+}
+
+/// All of the conditions, each of which sees only the rows that pass those before it.
+pub(crate) fn in_turn(conditions: &[Expr]) -> Expr {
+    // `AND` goes on after a NULL, where a filter stops.
+    let guards = |place: usize| conditions[place + 1..].iter().any(Expr::can_fail);
+    let conditions = conditions.iter().cloned().enumerate();
+    Expr::all(conditions.map(|(place, condition)| if guards(place) { is_true(condition) } else { condition }))
 }
 
 pub(crate) fn not(condition: Expr) -> Expr {

@@ -3,7 +3,8 @@
 //! The binder leaves such a statement as a plan: a scan of its table, joined to whatever else it reads. There are two
 //! ways to be rid of the joins.
 //!
-//! * Where each is on equal keys, its other side is read by itself, and the join becomes a list or a lookup. That costs
+//! * Each join's other side is read by itself. A join on equal keys becomes a list or a lookup, and any other a test of each of a
+//!   row's few candidates (`layers`). That costs
 //!   what the other tables do, and never reads the table that is changed, which may have billions of rows. A long list
 //!   of keys is only named, if the reader has a [`Roster`] for it.
 //! * Any other plan is run whole, on each distinct combination of the values that it reads from the changed table. Its
@@ -11,12 +12,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use algebra::{Fresh, JoinKind, Plan, join_keys};
+use algebra::{Fresh, JoinKey, JoinKind, Plan, join_keys};
 use exact::{Batch, Code, Column, Error, Expr, Function, Result, Roster, Type, Value};
 use language::{Change, Edit, Effect, JoinedChange};
 
-use crate::apply::{is_true, not, only_if, substituted};
+use crate::apply::{in_turn, is_true, not, only_if, substituted};
 use crate::constants::Constants;
+use crate::layers::Layers;
 
 /// The most rows that a statement's lists and lookups may each have. They travel with every plan that uses them.
 const CONSTANT_ROWS_MAX: usize = 4_000_000;
@@ -123,7 +125,7 @@ fn edit(joined: &JoinedChange, condition: Expr, values: impl IntoIterator<Item =
     Inlined { edit, returned: values.collect() }
 }
 
-/// Absent if some join is on more than equal keys, or if its other side is too large.
+/// Absent if some join leaves a row too many candidates, or if its other side is too large.
 async fn by_keys(joined: &JoinedChange, reader: &impl Reader) -> Result<Option<Inlined>> {
     let wanted = new_values(joined);
     let plan = algebra::prune(joined.rows.clone().keep(wanted.clone()));
@@ -152,7 +154,7 @@ async fn by_keys(joined: &JoinedChange, reader: &impl Reader) -> Result<Option<I
             _ => return Ok(None),
         }
     }
-    let condition = function.condition();
+    let condition = in_turn(&function.conditions);
     let values: Vec<_> = wanted.iter().map(|column| function.values[column].clone()).collect();
     // A subquery's value is now a constant, but its errors must still wait for a row that needs it.
     let fails_when_folded = values.iter().chain([&condition]).any(|expr| expr.clone().simplify().is_err());
@@ -204,34 +206,25 @@ impl RowFunction {
         exprs.iter().map(|expr| substituted(expr, &self.values)).collect()
     }
 
-    fn condition(&self) -> Expr {
-        // `AND` goes on after a NULL, where a filter stops.
-        let guards = |place: usize| self.conditions[place + 1..].iter().any(Expr::can_fail);
-        let conditions = self.conditions.iter().cloned().enumerate();
-        Expr::all(conditions.map(|(place, condition)| if guards(place) { is_true(condition) } else { condition }))
-    }
-
     /// Takes in a join, unless it cannot be a lookup.
     async fn join(&mut self, join: Join<'_>, reader: &impl Reader) -> Result<bool> {
         let left_columns = join.left.columns();
         let reads_left = |column: &Column| left_columns.contains(column);
         let (keys, rest) = join_keys(join.on, &left_columns);
+        let reads_both = |rest: &Expr| rest.columns().iter().any(reads_left) && !rest.columns().iter().all(reads_left);
+        if rest.iter().any(|rest| reads_both(rest) && (!rest.has_parameter() || join.kind == JoinKind::Left)) {
+            return self.join_in_layers(join, (&keys, rest), reader).await;
+        }
         // A sweep's inputs have no value yet. They can be tested once a row has looked up its one partner.
         let (open, rest): (Vec<_>, Vec<_>) =
             rest.into_iter().partition(|rest| rest.has_parameter() && join.kind != JoinKind::Left);
         let (on_left, on_right): (Vec<_>, Vec<_>) =
             rest.into_iter().partition(|rest| rest.columns().iter().all(reads_left));
-        if on_right.iter().flat_map(Expr::columns).any(|column| reads_left(&column)) {
-            return Ok(false);
-        }
 
         let gives_columns = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
         let mut given = join.right.columns();
         given.retain(|column| gives_columns || open.iter().any(|condition| condition.columns().contains(column)));
-        let key_columns: Vec<_> = keys.iter().map(|key| self.fresh.column(key.right.ty())).collect();
-        let side = join.right.clone().filter(on_right);
-        let side =
-            keys.iter().zip(&key_columns).fold(side, |side, (key, column)| side.extend(*column, key.right.clone()));
+        let (side, key_columns) = self.with_keys(join.right.clone().filter(on_right), &keys);
         let tested = Vec::from_iter(keys.iter().map(|key| substituted(&key.left, &self.values)));
         let on_left = self.all_over_row(&on_left);
         let is_plain = |ty: Type| !ty.has_synonyms() && !ty.is_float();
@@ -247,11 +240,7 @@ impl RowFunction {
             Expr::Call { function: Function::Among(roster.into()), args: tested, ty: Type::Bool }
         } else {
             let side = distinct(side, [&key_columns[..], &given].concat(), &mut self.fresh);
-            let Some(rows) = bounded_batch(side, reader).await? else { return Ok(false) };
-            let can_match = |row: &u32| {
-                keys.iter().zip(&rows.columns).all(|(key, own)| key.nulls_equal || !own.is_null(*row as usize))
-            };
-            let rows = rows.take(&Vec::from_iter((0..rows.rows as u32).filter(can_match)));
+            let Some(rows) = candidates(side, &keys, reader).await? else { return Ok(false) };
             let row_count = rows.rows;
             let table = Constants::new(tested, rows);
             if table.row_count() < row_count && !(join.is_last_test && open.is_empty()) {
@@ -265,15 +254,60 @@ impl RowFunction {
             table.has_key()
         };
         let matched = Expr::all(on_left.into_iter().chain([has_key]).chain(self.all_over_row(&open)));
-        match join.kind {
+        Ok(self.take_matches(join.kind, matched))
+    }
+
+    /// The same for a join whose other conditions, the `rest`, compare its two sides.
+    async fn join_in_layers(
+        &mut self,
+        join: Join<'_>,
+        (keys, rest): (&[JoinKey], Vec<Expr>),
+        reader: &impl Reader,
+    ) -> Result<bool> {
+        let (own, gives_columns) = (join.right.columns(), matches!(join.kind, JoinKind::Inner | JoinKind::Left));
+        let is_on_right = |rest: &Expr| !rest.has_parameter() && rest.columns().iter().all(|it| own.contains(it));
+        let (on_right, tests): (Vec<_>, Vec<_>) = rest.into_iter().partition(is_on_right);
+        let is_tested = |column: &Column| tests.iter().any(|test| test.columns().contains(column));
+        // Those that only the new values read decide which of several partners is taken.
+        let mut given = Vec::from_iter(own.iter().copied().filter(|column| gives_columns || is_tested(column)));
+        given.sort_by_key(is_tested);
+        let (side, key_columns) = self.with_keys(join.right.clone().filter(on_right), keys);
+        let side = distinct(side, [&key_columns[..], &given].concat(), &mut self.fresh);
+        let Some(rows) = candidates(side, keys, reader).await? else { return Ok(false) };
+        let tested = Vec::from_iter(keys.iter().map(|key| substituted(&key.left, &self.values)));
+        let Some(layers) = Layers::of((&tested, rows), &given, &tests, &self.values) else { return Ok(false) };
+        if gives_columns && !join.is_last_test && layers.len() > 1 {
+            return Ok(false);
+        }
+        self.values.extend(given.iter().filter(|_| gives_columns).map(|column| (*column, layers.value(*column))));
+        Ok(self.take_matches(join.kind, layers.matched()))
+    }
+
+    /// A join's other side with a column for each of its keys, and those.
+    fn with_keys(&mut self, side: Plan, keys: &[JoinKey]) -> (Plan, Vec<Column>) {
+        let columns: Vec<_> = keys.iter().map(|key| self.fresh.column(key.right.ty())).collect();
+        (keys.iter().zip(&columns).fold(side, |side, (key, column)| side.extend(*column, key.right.clone())), columns)
+    }
+
+    /// Takes in whether a row has a partner. False for a join that is no function of one row.
+    fn take_matches(&mut self, kind: JoinKind, matched: Expr) -> bool {
+        match kind {
             JoinKind::Inner | JoinKind::Semi => self.conditions.push(matched),
             JoinKind::Anti => self.conditions.push(not(is_true(matched))),
             JoinKind::Mark(mark) => _ = self.values.insert(mark, is_true(matched)),
             JoinKind::Left => {}
-            JoinKind::Full => return Ok(false),
+            JoinKind::Full => return false,
         }
-        Ok(true)
+        true
     }
+}
+
+/// The rows of a join's other side that can match, whose first columns are its keys. Absent if there are too many.
+async fn candidates(side: Plan, keys: &[JoinKey], reader: &impl Reader) -> Result<Option<Batch>> {
+    let Some(rows) = bounded_batch(side, reader).await? else { return Ok(None) };
+    let can_match =
+        |row: &u32| keys.iter().zip(&rows.columns).all(|(key, own)| key.nulls_equal || !own.is_null(*row as usize));
+    Ok(Some(rows.take(&Vec::from_iter((0..rows.rows as u32).filter(can_match)))))
 }
 
 /// Each combination of these columns once. Without any, one row if the plan has some.

@@ -97,11 +97,42 @@ impl<'a> Database<'a> {
     /// Raises the error of the first statement that breaks one.
     pub async fn check_constraints(&self) -> Result<()> {
         const AT_ONCE: usize = 8;
-        for suspects in self.suspects.chunks(AT_ONCE) {
-            let checks = Vec::from_iter(suspects.iter().map(|suspect| self.check_suspect(suspect).boxed()));
-            join_all(checks).await.into_iter().collect::<Result<()>>()?;
+        let mut left = vec![&self.suspects[..]];
+        while let Some(suspects) = left.pop() {
+            if suspects.len() <= AT_ONCE {
+                let checks = Vec::from_iter(suspects.iter().map(|suspect| self.check_suspect(suspect).boxed()));
+                join_all(checks).await.into_iter().collect::<Result<()>>()?;
+            // An error here is no single statement's. If one of them has it too, that one's check raises it.
+            } else if !self.surely_keep(suspects).boxed().await.unwrap_or(false) {
+                let (earlier, later) = suspects.split_at(suspects.len() / 2);
+                left.extend([later, earlier]);
+            }
         }
         Ok(())
+    }
+
+    /// True only if all of them keep their constraints. That takes one pass for each table.
+    async fn surely_keep(&self, suspects: &[Suspect]) -> Result<bool> {
+        let mut by_table = BTreeMap::<_, Vec<_>>::new();
+        for suspect in suspects {
+            let table = (suspect.table.constrained().id, matches!(suspect.table, Version::Today(_)));
+            by_table.entry(table).or_default().push(suspect);
+        }
+        for own in by_table.values() {
+            let (first, last) = (own[0], own[own.len() - 1]);
+            let supposed = Supposed { database: self, suspect: first, versions: Mutex::default() };
+            let table = supposed.add(first.table.clone());
+            let earlier = supposed.edits(&table, first.earlier)?.len();
+            let edits = supposed.edits(&table, (last.earlier.0 + 1, last.earlier.1 + 1))?;
+            let edits = Vec::from_iter(edits.iter().map(Cow::as_ref));
+            let changes_before = |suspect: &Suspect| suspect.earlier.0 + suspect.earlier.1;
+            let are_adjacent = changes_before(last) + 1 - changes_before(first) == edits.len() - earlier
+                && own.iter().all(|suspect| suspect.passed_over.is_empty() && suspect.borrowed.is_empty());
+            if !constraints::surely_keep(&supposed, &table, edits.split_at(earlier), are_adjacent).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn check_suspect(&self, suspect: &Suspect) -> Result<()> {

@@ -51,6 +51,9 @@ pub(crate) fn apply(function: &Function, args: &[Vector], ty: Type) -> Option<Ve
         (Greatest | Least, [first, rest @ ..]) => {
             rest.iter().try_fold(first.clone(), |best, next| extreme(function, &best, next))
         }
+        (Hash, [arg]) if arg.ty.is_integer() && arg.validity().is_none() => {
+            Some(Vector::narrow(lanes::map(&arg.hashes(), |hash| i64::MIN.wrapping_add_unsigned(hash)), ty, None))
+        }
         (Lookup(mapping), key) => Some(mapping.get_all(key)),
         (Concat, _) => Some(Vector { ty, len, data: Data::Text(text::written(args)?), nulls: None }),
         _ if !function.is_strict() => None,

@@ -45,6 +45,7 @@ mod load_json;
 mod load_parquet;
 mod load_text;
 mod loading;
+mod long_scenarios;
 mod migration;
 mod migration_from_0_4;
 mod migration_from_0_5;
