@@ -42,8 +42,8 @@ pub(super) fn narrowed(
 
 fn without_dear_columns(residual: &Plan, unread: &[usize]) -> Option<Plan> {
     let (mut fresh, mut residual) = (Fresh::after([residual]), without_aliases(residual.clone()));
-    forget_needless_sort_keys(&mut residual, &mut fresh);
     let all = residual.columns();
+    forget_needless_sort_keys(&mut residual, &mut fresh);
     let only = |columns: &Columns| prune(residual.clone().keep(columns.iter().copied().collect()));
     let read: Columns = (0..all.len()).filter(|position| !unread.contains(position)).map(|at| all[at]).collect();
     let least = dear_parts(&only(&read));

@@ -78,11 +78,12 @@ fn each_kind_of_stage_is_wired_on_one_node_and_on_several() -> Result<()> {
 fn a_dear_column_is_computed_only_for_a_select_that_reads_it() -> Result<()> {
     let items = "SELECT a, h, round(sum(x * z), 1) AS amount FROM f JOIN p USING (h) WHERE k + m = 0 AND id < 6000 GROUP BY 1, 2";
     let mut star = Star::on(1)?;
-    for (dear, sign) in
-        [("string_agg(amount::text, ',' ORDER BY h)", "string_agg"), ("count(DISTINCT amount)", "DISTINCT")]
-    {
+    for (dear, sign, order) in [
+        ("string_agg(amount::text, ',' ORDER BY h)", "string_agg", "sum(h), a"),
+        ("count(DISTINCT amount)", "DISTINCT", "total DESC LIMIT 900"),
+    ] {
         let query = format!(
-            "SELECT a, sum(amount) AS total, {dear} AS dear, max(amount) FROM ({items}) t GROUP BY 1 ORDER BY sum(h), a"
+            "SELECT a, sum(amount) AS total, {dear} AS dear, max(amount) FROM ({items}) t GROUP BY 1 ORDER BY {order}"
         );
         star.capture(&query, "UPDATE p SET z")?;
         star.client.execute("SET level_cache = wait")?;
