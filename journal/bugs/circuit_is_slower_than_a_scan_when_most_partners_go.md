@@ -1,6 +1,6 @@
 # A circuit is ten times slower than a scan when most of an outer join's partners go
 
-State: open
+State: mended
 Class: slow
 Found by: `make speed`, on TPC-H
 
@@ -9,8 +9,9 @@ The first three requests of `q21.values` take 200 to 310 ms, where in 0.5 only t
 
 **Cause.** By `EXPLAIN ANALYZE`, the groups take 430 ms, under the rule "partners joined". By reading, `matching` in `circuit/src/partners.rs` joins 890,000 changed partners to find the customers that they mark, and then all are computed again.
 
-**Fix.** None has been tried. A node should give up on marks once its changed partners outnumber its own rows.
+**Fix.** A node marks all its rows once its changed partners outnumber them, or cost more to search for than a run of all. Much of the time had another cause: each partner was looked for among the deleted by a binary search, and nearly all were then copied.
+A query of the same shape and size went from 206 to 35 ms. TPC-H itself has not been timed again, and `q21.values` was not looked into. [The decision](../no-dearer-than-a-rerun.md) has the figures.
 
-**Way round.** `SET circuits = off` for such a scenario.
+**Test.** `partners_that_outnumber_the_rows_are_not_searched_for` in the circuits' tests.
 
-**Test.** None in `make test`. `python -m speed run --only q13.filters q21.values` shows it.
+**Cost.** None is known.

@@ -11,6 +11,7 @@ to 0.35 s. It takes 1.7 s with no constraint, and a CHECK and a key each add abo
 is bound, optimised and sent to every node for the answer, and again for each check. EXPLAIN ANALYZE: 1.8 s "to bind, check and plan", and 600,000 rows changed
 for 200,000.
 
-**Fix.** None yet.
+**Fix.** In part. Over 4,096 rows are a series of places and a lookup for each column (`algebra::build::listed`), so that copies of a plan share them. On one core the script's scenario takes 1.9 s, and doing it 0.57.
+What is left has not been profiled. By reading: `Edit::Insert` holds single values, which are turned into vectors for the admission, the answer and each side of a check, and each lookup travels with its own copy of the places, as single values.
 
 **Test.** `bugs/long/slow/scenario_that_adds_many_rows_is_slower_than_doing_it.py`, which is expected to fail.
