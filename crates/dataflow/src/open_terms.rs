@@ -59,6 +59,8 @@ struct State {
     bytes: usize,
     /// With more open than this, no shard's terms stay idle.
     idle_limit_bytes: usize,
+    /// The segments of the captures that are warm here.
+    listed: HashSet<Segment>,
     /// Many scenarios may want a segment at once, and only the first should read it. They share its failure too,
     /// or each would wait out a timeout in its turn.
     opening: HashMap<Segment, Weak<OnceCell<Result<Terms>>>>,
@@ -173,10 +175,15 @@ impl OpenTerms {
     }
 
     /// Closes the segments that are neither `listed` nor in use.
-    pub fn close_others(&self, listed: &HashSet<Segment>) {
+    pub fn close_others(&self, listed: HashSet<Segment>) {
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.open.retain(|(segment, _), open| listed.contains(segment) || !open.is_idle(now, MAX_IDLE));
-        state.bytes = state.open.values().map(|open| open.bytes).sum();
+        (state.bytes, state.listed) = (state.open.values().map(|open| open.bytes).sum(), listed);
+    }
+
+    /// Why a write reads a segment. If a warm capture lists it, the write is a refresh, and the next one will read the same columns.
+    pub fn reason_of_a_write(&self, segment: Segment) -> Reason {
+        if self.state.lock().listed.contains(&segment) { Reason::Asked } else { Reason::Building }
     }
 
     /// Closes shards' terms that are idle, while more than so much is open, and warms none beyond that.

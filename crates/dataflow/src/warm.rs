@@ -128,7 +128,7 @@ impl Warmer {
             }
             listed.extend(segments(dataflow, capture, &held).await.unwrap_or_default());
         }
-        dataflow.node.open_terms.close_others(&listed);
+        dataflow.node.open_terms.close_others(listed);
 
         // Every capture's replicated relations come before any one's shards: they serve the everyday scenarios.
         for (shards, capture) in iproduct!([&[][..], &first], &captures) {

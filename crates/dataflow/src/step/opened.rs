@@ -119,9 +119,13 @@ impl Step {
                 Opened::Parquet(stream::iter(opening).buffered(OPENING).try_collect().await?)
             }
             Format::Terms => {
-                let reason = if matches!(input, Input::Committed(..)) { Reason::Asked } else { Reason::Building };
-                let parts = stream::iter(files)
-                    .map(|file| async move { self.dataflow.terms_of(relation, &file, reason).await.map(Part::Terms) });
+                let parts = stream::iter(files).map(|file| async move {
+                    let reason = match input {
+                        Input::Committed(..) => Reason::Asked,
+                        _ => self.dataflow.node.open_terms.reason_of_a_write(file.segment),
+                    };
+                    self.dataflow.terms_of(relation, &file, reason).await.map(Part::Terms)
+                });
                 Opened::Parts(parts.buffered(OPENING).try_collect().await?)
             }
         })
