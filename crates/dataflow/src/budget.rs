@@ -147,6 +147,14 @@ impl Held {
         self.batches.iter().cloned().map(Part::Rows).chain(encoded).collect()
     }
 
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.batches.iter().map(Batch::size_bytes).chain(self.segments.iter().map(|(bytes, _)| bytes.len())).sum()
+    }
+
+    pub(crate) fn has_segments(&self) -> bool {
+        !self.segments.is_empty()
+    }
+
     /// Its rows, for one who pushed only batches.
     pub fn batches(&self) -> &[Batch] {
         assert!(self.segments.is_empty(), "encoded rows are read as parts");

@@ -42,7 +42,7 @@ struct Recipe {
 }
 
 /// The columns whose values belong in the shards that a run reads, each with the heavy values for which that does not hold.
-type Homed = BTreeMap<Column, Vec<Value>>;
+pub(crate) type Homed = BTreeMap<Column, Vec<Value>>;
 
 impl Dataflow {
     /// The roster of a plan's one column, if that is a large table's distribution key. `tested` tells of the values that will be
@@ -286,7 +286,7 @@ fn edits_have_roster(edits: &Edits) -> bool {
 }
 
 /// Among the plan's columns. No operator makes a value for a column that it passes on, except NULL.
-fn homed(plan: &Plan, inputs: &Inputs) -> Homed {
+pub(crate) fn homed(plan: &Plan, inputs: &Inputs) -> Homed {
     let mut own = match plan {
         Plan::Scan { source, columns } => {
             let distribution = inputs.get(source).and_then(Input::relation).map(|it| &it.statistics.distribution);

@@ -9,9 +9,9 @@
 //! - Of a level that a capture merges, every node may have nearly every term, so a relay takes in a dozen times the level.
 //!   Those rows are *encoded* as segments, a tenth of their size, and are combined a batch at a time.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use algebra::{Plan, Source};
@@ -53,6 +53,7 @@ pub struct ShardTask {
     is_encoded: bool,
     /// Unbounded until a wave has not fitted. Absent if that is to be an error.
     wave_shards_max: Option<AtomicUsize>,
+    is_narrowed: OnceLock<bool>,
 }
 
 pub struct Output {
@@ -83,7 +84,14 @@ impl ShardTask {
         if let Some(Plan::Aggregate { additive, .. }) = by_terms {
             *additive = false;
         }
-        ShardTask { step: step.on_all_cores(), combine, source, is_encoded, wave_shards_max: None }
+        ShardTask {
+            step: step.on_all_cores(),
+            combine,
+            source,
+            is_encoded,
+            wave_shards_max: None,
+            is_narrowed: OnceLock::new(),
+        }
     }
 
     /// The same task, for a statement that has no other way to its answer if a gather does not fit.
@@ -271,14 +279,9 @@ impl ShardTask {
         whole
     }
 
-    fn request(&self) -> cluster::Result<StageRequest> {
-        let step = self.step.request().map_err(to_cluster)?;
-        Ok(StageRequest {
-            step,
-            combine: self.combine.clone(),
-            source: self.source.clone(),
-            is_encoded: self.is_encoded,
-        })
+    fn encode_with(&self, step: Result<StepRequest>) -> cluster::Result<Bytes> {
+        let (step, combine) = (step.map_err(to_cluster)?, self.combine.clone());
+        Ok(StageRequest { step, combine, source: self.source.clone(), is_encoded: self.is_encoded }.to_bytes())
     }
 }
 
@@ -287,15 +290,13 @@ impl cluster::Task for ShardTask {
     type Output = Output;
 
     fn encode(&self) -> cluster::Result<Bytes> {
-        Ok(self.request()?.to_bytes())
+        self.encode_with(self.step.request())
     }
 
     fn encode_for(&self, shards: &[Shard]) -> Option<cluster::Result<Bytes>> {
-        let narrow = |mut request: StageRequest| {
-            request.step.narrow_to(shards);
-            request.to_bytes()
-        };
-        self.step.sends_many_files().then(|| self.request().map(narrow))
+        self.is_narrowed
+            .get_or_init(|| self.step.is_worth_narrowing())
+            .then(|| self.encode_with(self.step.request_for(shards)))
     }
 
     fn guess(&self) -> Option<Duration> {

@@ -2,6 +2,7 @@
 //! a run of terms.
 
 mod opened;
+mod own_keys;
 mod request;
 mod runs;
 mod small_tables;

@@ -1,8 +1,8 @@
 //! A last stage whose rows become segments of terms, on the nodes that made them.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use algebra::{Distribution, Goal, Plan};
 use arrow::buffer::BooleanBuffer;
@@ -183,6 +183,7 @@ pub struct Store {
     /// For each step.
     written_rows: Vec<RowsByShard>,
     shards_done: AtomicU32,
+    is_narrowed: OnceLock<bool>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -195,7 +196,13 @@ pub struct Report {
 impl Store {
     pub(crate) fn new(steps: Vec<(Step, Sink)>, storing: Storing) -> Store {
         let written_rows = steps.iter().map(|_| Arc::default()).collect();
-        Store { steps, storing, written_bytes: Arc::default(), written_rows, shards_done: AtomicU32::new(0) }
+        let (written_bytes, shards_done, is_narrowed) = Default::default();
+        Store { steps, storing, written_bytes, written_rows, shards_done, is_narrowed }
+    }
+
+    fn request_with(&self, request: impl Fn(&Step) -> Result<StepRequest>) -> Result<StoreRequest> {
+        let steps = self.steps.iter().map(|(step, sink)| Ok((request(step)?, sink.clone())));
+        Ok(StoreRequest { steps: steps.collect::<Result<_>>()?, storing: self.storing.clone() })
     }
 
     pub(crate) async fn write(&self, shard: Option<Shard>) -> Result<Vec<[Written; 2]>> {
@@ -312,16 +319,12 @@ impl Job for Store {
     type Report = Report;
 
     fn request(&self) -> Result<StoreRequest> {
-        let steps = self.steps.iter().map(|(step, sink)| Ok((step.request()?, sink.clone())));
-        Ok(StoreRequest { steps: steps.collect::<Result<_>>()?, storing: self.storing.clone() })
+        self.request_with(Step::request)
     }
 
     fn request_for(&self, shards: &[Shard]) -> Option<Result<StoreRequest>> {
-        let narrow = |mut request: StoreRequest| {
-            request.steps.iter_mut().for_each(|(step, _)| step.narrow_to(shards));
-            request
-        };
-        self.steps.iter().any(|(step, _)| step.sends_many_files()).then(|| self.request().map(narrow))
+        let is_narrowed = self.is_narrowed.get_or_init(|| self.steps.iter().any(|(step, _)| step.is_worth_narrowing()));
+        is_narrowed.then(|| self.request_with(|step| step.request_for(shards)))
     }
 
     async fn run(&self, _: &Dataflow, shard: Shard) -> Result<Report> {

@@ -33,6 +33,18 @@ impl Step {
             > self.dataflow.thresholds.shrink(FILES_SENT_TO_ALL_MAX)
     }
 
+    /// Whether each node is better sent a [request of its own](Step::request_for). It takes a pass over the rows that travel.
+    pub fn is_worth_narrowing(&self) -> bool {
+        self.sends_many_files() || self.sends_many_keys()
+    }
+
+    /// For a node that runs it for no other shards than these.
+    pub fn request_for(&self, shards: &[Shard]) -> Result<StepRequest> {
+        let mut request = self.with_own_keys(shards).request()?;
+        request.narrow_to(shards);
+        Ok(request)
+    }
+
     pub fn request(&self) -> Result<StepRequest> {
         let sent = |input: &Input| match input {
             Input::Committed(found, place) => Ok(match &found.snapshot {

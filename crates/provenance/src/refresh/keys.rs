@@ -1,6 +1,6 @@
 //! The values that some changed rows have, and the other rows that share them.
 
-use algebra::{Estimate, JoinKind, Plan};
+use algebra::{Distribution, Estimate, JoinKind, Plan, same_value_as};
 use exact::{Aggregate, Column, Expr, Fold, Function, Result, Type, Value, Vector};
 use itertools::Itertools;
 
@@ -11,6 +11,8 @@ use crate::rows::Rows;
 
 /// A condition lists no more values than this, and gives their range instead.
 const LISTED_MAX: u64 = 100_000;
+/// A holder is sent only its own part of a list of distribution keys. Beside such a list, no other is worth sending that is longer than this.
+const SENT_TO_ALL_MAX: usize = 256;
 /// Rows are narrowed down by so many conditions, each of which must leave no more than this share.
 const CONDITIONS_MAX: usize = 3;
 const SHARE_LEFT_MAX: f64 = 0.5;
@@ -101,11 +103,14 @@ impl Refresh<'_> {
             return Plan::Values { columns: plan.columns(), rows: vec![] };
         }
         let estimate = Estimate::of(&plan, self.editor.sources());
+        let is_home = |value: &Expr| same_value_as(value).is_some_and(|column| self.is_distributed_by(&plan, column));
+        let has_home = self.editor.nodes().is_some_and(|nodes| nodes > 1) && keys.values.iter().any(is_home);
         let condition = |(value, column): (&Expr, &Vector)| {
             let listed = (!value.ty().has_synonyms()).then(|| Listed::of(column, true))?;
             let share = Some(listed.count() as f64 / estimate.distinct(value)).filter(|it| *it <= SHARE_LEFT_MAX)?;
             if listed.count() as u64 <= self.thresholds.shrink(LISTED_MAX) {
-                return Some((share, listed.has(value)));
+                let is_sent_whole = listed.count() > self.thresholds.shrink(SENT_TO_ALL_MAX) && !is_home(value);
+                return (!(has_home && is_sent_whole)).then(|| (share, listed.has(value)));
             }
             let present = column.values().filter(|value| has_ranges(column.ty) && !value.is_null());
             let (least, greatest) = present.minmax_by(Value::compare).into_option()?;
@@ -114,6 +119,14 @@ impl Refresh<'_> {
         let conditions = keys.values.iter().zip(&keys.rows.columns).filter_map(condition);
         let conditions = conditions.sorted_by(|a, b| a.0.total_cmp(&b.0)).take(CONDITIONS_MAX);
         restricted(plan, conditions.map(|(_, condition)| condition).collect())
+    }
+
+    fn is_distributed_by(&self, plan: &Plan, column: Column) -> bool {
+        plan.contains(&|operator| {
+            let Plan::Scan { source, columns } = operator else { return false };
+            let distribution = self.editor.sources().get(source).map(|it| &it.distribution);
+            matches!(distribution, Some(Distribution::Sharded { key: Some(key), .. }) if columns.contains(&(*key, column)))
+        })
     }
 
     /// How many rows the plan has, and conditions for the ranges that some of these columns have in them.

@@ -54,6 +54,7 @@ mod nested;
 mod notices;
 mod operations;
 mod overloads;
+mod own_keys;
 mod panics;
 mod parameters;
 mod passwords;
