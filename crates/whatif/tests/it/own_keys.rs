@@ -82,14 +82,15 @@ fn a_holder_gets_only_its_own_part_of_a_joins_side_a_list_or_a_refreshs_groups()
         JOIN (SELECT customer, month, sum(seconds) AS seconds FROM calls GROUP BY 1, 2) used USING (customer) GROUP BY 1, 2";
     pair.cluster.execute("SET merge_limit_terms = 100")?;
     pair.cluster.execute(&format!("CREATE CAPTURE bills AS {bills} ALLOW (UPDATE customers SET plan)"))?;
-    for batch in 1..3 {
+    for batch in [1, 2, 0] {
         pair.cluster.execute(&format!(
             "INSERT INTO calls SELECT -n, n * 8, {batch}, 100 FROM generate_series(1, 1200) n;
              UPDATE customers SET plan = {batch} WHERE customer IN (7, 8, 9)"
         ))?;
         let before = pair.unsent();
         pair.cluster.execute("REFRESH CAPTURE bills")?;
-        assert!(pair.unsent() > before + 8000, "{:?}", pair.cluster.notices);
+        // The first refresh stores totals, and computes from them all that reads them.
+        assert!(batch == 1 || pair.unsent() > before + 8000, "{:?}", pair.cluster.notices);
         for what_if in ["", "WHAT IF (UPDATE customers SET plan = 1 WHERE customer % 16 = 0)"] {
             let rerun = pair.cluster.execute(&format!("{what_if} {bills}"))?;
             assert!(pair.cluster.execute(&format!("{what_if} SELECT * FROM bills"))?.equals(&rerun, false));
