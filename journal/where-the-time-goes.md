@@ -268,3 +268,9 @@ An audit looks at each of 1,900 files, and one that misses a copy starts a surve
 - Two hops were the guess, and they were the quicker. Nor is it skew: the most called of 9,997 numbers has 0.07% of the calls.
 - A shuffle goes at the pace of its slowest machine. It has four rounds, and a node sends 1,900 parcels of about 110 kB on 24 machines. Each round's rows are then written with three copies, which is half of the bytes there.
 - The last line gains so much since the generated calls go to only 10,000 numbers. Real ones would not.
+
+## The fourth question for 200 machines
+
+Three dear shapes, the kernels' surroundings, lasting levels, a refresh's messages and [the holders after a loss](after-a-loss.md) have changed, each tried at most on one node or on small local ones.
+Is the brief's own day in time, which 0.6 never ran? How much of the hour now fits, before and after a rack's loss, and where does the rest go? Do the rerun of `with_demand` and the join off the key now cost what they do on 24?
+Relays, heavy keys and the plans for ten million customers show only at this size.

@@ -1,50 +1,18 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1339 are mended, 154 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1399 are mended, 106 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
 
 | Bug | Class |
 |---|---|
-| [A typed scenario's whole row still has a column's former name, if that word is an alias or another relation's column](alias_gives_a_typed_whole_row_a_columns_former_name.md) | wrong |
-| [A capture that reads a `timestamptz` out of JSON does not notice new rules for the zone that the JSON names](capture_of_json_to_record_misses_new_time_zone_rules.md) | wrong |
-| [A scenario that breaks a foreign key gets figures, if the SELECT also reads a capture that is older than the key. 0.6 too](capture_older_than_a_foreign_key_takes_its_check_away.md) | wrong |
-| [In a session with a time zone, as JDBC's always has, a capture that was just made is nine hours old, or lies in the future](captured_at_is_hours_off_in_a_time_zone.md) | wrong |
-| [In a session that is not in UTC, a capture or a backup of a moment ago is hours old, or in the future](captured_at_is_off_by_the_sessions_time_zone.md) | wrong |
-| [After a catalog's table is set back to earlier metadata and altered anew, a node answers by the columns of the commit that was given up](iceberg_answers_by_metadata_that_was_given_up.md) | wrong |
-| [COPY … INFER still loads an exact total if another of its numbers is a weighted mean or a maximum, and JSON's amounts stay text if one is "0" and another "0.00"](infer_loads_a_total_beside_a_weighted_mean.md) | wrong |
-| [array_agg over unnest still sorts a list by value if the view with the list is a join's right side, or a window or an ORDER BY of the row's key lies between. 0.6 too](list_still_comes_sorted_by_value_behind_a_join_or_a_window.md) | wrong |
-| [A member of a varchar[] is taken for a text beside a char(n), so its trailing spaces count and rows are lost without a word](member_of_a_varchar_array_counts_its_spaces.md) | wrong |
-| [After the upgrade from 0.5, a capture answers a scenario on which its own rerun, a new capture and PostgreSQL fail](older_capture_answers_where_its_rerun_fails.md) | wrong |
-| [A prepared statement's timestamptz literal moves with each SET TIME ZONE](prepared_statement_reads_its_literals_again_in_another_zone.md) | wrong |
-| [PURGE succeeds, and turns a capture's 5.00 into 0.05: it applies a function's former definition to a column that has been converted since](purge_applies_an_old_function_to_a_converted_column.md) | wrong |
-| [A WHERE on a recursion's key hides the errors of all other keys, also under MATERIALIZED](recursion_skips_the_errors_of_other_keys.md) | wrong |
-| [A recursion whose seed has no row gives none, though its step has a branch that needs no earlier row](recursion_with_an_empty_seed_skips_its_step.md) | wrong |
-| [WHY NOT explains a row of a recursion under a LIMIT or row_number(), and relaxed_sql does not give that row on PostgreSQL](relaxed_sql_cannot_break_a_recursions_ties.md) | wrong |
-| [relaxed_sql does not give its row on PostgreSQL if the query has ARRAY(SELECT …): the members come in another order](relaxed_sql_leaves_an_arrays_order_open.md) | wrong |
-| [relaxed_sql lacks the row on PostgreSQL, if the capture reads a view from another time zone that has an array literal of instants](relaxed_sql_moves_a_views_array_of_instants.md) | wrong |
-| [relaxed_sql is a syntax error on PostgreSQL if the query takes a member of a parameter, as in $rates[tier]](relaxed_sql_with_an_array_parameter_does_not_run.md) | wrong |
-| [A MERGE stores 1 for floor(sum) of ten floats of 0.1](repeated_sum_of_floats_is_one_that_postgresql_cannot_give.md) | wrong |
-| [A slow CREATE OR REPLACE CAPTURE undoes an acknowledged REFRESH, for a table that the capture pins for a foreign key](replacement_takes_a_linked_table_back_past_a_refresh.md) | wrong |
-| [After a retyping, CHECK (r IN (n, 1)) over a real takes a row that PostgreSQL refuses, and CHECK (CASE n WHEN 1 …) refuses one that it takes. 0.6 agrees with PostgreSQL](retyped_check_gets_casts_in_a_list_and_a_case.md) | wrong |
-| [A retyped `CHECK` still loses two kinds of cast](retyped_check_still_loses_some_casts.md) | wrong |
-| [A named scenario that calls label(text) answers by label(varchar) once its own function is dropped](scenario_goes_over_to_the_varchar_overload_of_a_dropped_function.md) | wrong |
-| [A capture with REFRESH EVERY stays stale for good after a write to a table that it pins for a foreign key, and judges scenarios by that table's old rows](schedule_ignores_a_table_that_a_foreign_key_joins.md) | wrong |
-| [`SERIALIZABLE` forgets the check of a write that a later write undid](serializable_forgets_the_check_of_a_write_that_another_undid.md) | wrong |
-| [After set_config('TimeZone', …), as Django sends it, a driver goes on showing instants in the former zone, and so on another day](set_config_does_not_tell_the_driver_its_zone.md) | wrong |
-| [A division by zero in the 70th materialised WITH query is not raised, though that of the 10th is](side_checks_after_the_64th_are_dropped.md) | wrong |
-| [An `ORDER BY` sorts the members of a set in its own select list by value](sort_shuffles_the_members_of_a_select_lists_set.md) | wrong |
-| [Another session retypes a column under a temporary view, whose `a / b` then gives 0.5 for 0](temporary_view_changes_under_another_sessions_ddl.md) | wrong |
-| [After the upgrade, scenarios and defaults of 0.6 still change their function, and a body in a string gets 42725](texts_of_0_6_go_over_to_a_later_overload.md) | wrong |
-| [A scenario that changes nothing gives another median than the capture itself: 3.00 for 3](tie_of_equal_values_changes_with_the_way_it_is_answered.md) | wrong |
-| [jsonb_to_record gives rows though a field is bad: under a LIMIT, on the right of a left join, and in a recursion's step](to_record_is_unchecked_under_a_limit_or_in_a_step.md) | wrong |
+| [`to_jsonb(x)` over `t x (p, q)` has the keys `p` and `q`, where PostgreSQL's has the table's own](alias_list_renames_the_keys_of_a_tables_whole_row.md) | wrong |
+| [current_schema() names a schema without USAGE, which the search path now passes over](current_schema_names_a_schema_that_the_path_passes_over.md) | wrong |
+| [avg of floats that are all -0 is -0, where PostgreSQL gives 0](mean_of_negative_zeros_keeps_their_sign.md) | wrong |
+| [relaxed_sql lacks its row if a recursion has a sorted or listed seed, and a LIMIT cuts through the partners of one row](relaxed_sql_leaves_the_partners_of_a_sorted_seed_tied.md) | wrong |
 | [After the upgrade from 0.5, a capture over nanoseconds in a lake's folder names keeps January's last instant in February](upgrade_trusts_a_capture_of_a_folders_nanoseconds.md) | wrong |
-| [A view that makes JSON of a table's whole row keeps the columns and names of the day when it was made](view_of_a_whole_row_keeps_its_former_keys.md) | wrong |
-| [A view's to_jsonb(p) lacks a column that is added later, and has a renamed one under its old key](views_whole_row_keeps_its_old_columns.md) | wrong |
-| [A view of `to_jsonb(t)` lacks a column that is added to t, and keeps a renamed column's old key](views_whole_row_misses_later_columns.md) | wrong |
 | [An analyst's UPDATE of a column that no constraint has gets no reply, for as long as others insert rows into another table that refers to hers](analysts_update_of_a_parent_never_ends_beside_inserts_into_its_child.md) | crash |
-| [A Delta commit of 600 kB, with lists nested 300,000 deep where a number belongs, aborts the node that reads it](deep_json_in_a_delta_commit_aborts_the_node.md) | crash |
 | [An Iceberg table whose metadata keeps many old schemas takes a node far past --memory-mib](iceberg_metadata_with_many_schemas_passes_the_memory_limit.md) | crash |
 | [`jsonb ?\|` keeps a core busy for minutes after its statement has timed out](jsonb_key_test_cannot_be_cancelled.md) | crash |
 | [jsonb_array_elements(doc -> 'lines') of one document of 200 kB runs a node of 1 GiB out of memory](list_in_a_document_is_copied_for_each_member.md) | crash |
@@ -56,9 +24,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [Eight refreshes of one capture, which takes about three seconds, go over a minute without a reply on an idle node](refreshes_of_one_capture_restart_each_other_for_a_minute.md) | crash |
 | [An ordinary user's UPDATE of a column that is in no key never ends, while another table that refers to this one gets inserts](update_of_a_parent_never_commits_while_its_child_is_fed.md) | crash |
 | [Asked why no line spends over 1,000, WHY NOT gives no reply for over a minute](why_not_about_a_sum_goes_minutes_without_a_reply.md) | crash |
-| [An analyst's capture still decides what an administrator's scenario gives, unless the absent name was that of a table when it was stored](analysts_capture_stands_in_for_a_scenarios_view.md) | security |
-| [While an administrator's scenario is absent, any analyst's scenario of that name decides what the administrator's function, view and scenario give](analysts_scenario_stands_in_under_a_function.md) | security |
-| [A grantee reads any one salary, if the capture pairs rows by an order (nearest, or as of), by a rank made of count(*), or by a test above an aggregate or a union](grantee_still_picks_a_hidden_row_by_an_order_or_a_count.md) | security |
+| [Under ALL, a grantee reads any one salary by deleting or filtering rows, if the key is count(id), a count with FILTER or a row's number. count(*) is refused](grantee_picks_a_hidden_row_by_a_count_of_a_column.md) | security |
 | [Values that version 0.2 quoted in a failure stay in the voters' files after `PURGE`](old_failure_texts_stay_in_the_voters_files.md) | security |
 | [Over TLS, every cancel by libpq 17 or later ends in an error for the client, though the statement is stopped](cancel_over_tls_is_reported_as_failed.md) | faults |
 | [On 26 nodes, a large query that is stopped just as it is sent out keeps holders busy for twelve more seconds](cancelled_query_runs_on_for_twelve_seconds_behind_relays.md) | faults |
@@ -83,7 +49,6 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [After two losses under load, some scans are refused or wait over ten seconds](scans_back_up_during_repair.md) | faults |
 | [A scenario of a second waits out its whole queue_timeout, here 20 s, because another user runs a long one that differs only in a number](scenario_waits_for_a_long_one_of_its_shape.md) | faults |
 | [A declared scenario that a CHECK or a key has to judge waits 4.5 s for one silent node, and 9 s for two](scenario_with_a_constraint_waits_for_a_silent_node.md) | faults |
-| [A capture with REFRESH EVERY '1 second' stays stale for good once a table that a foreign key joins to its own is written](schedule_ignores_a_table_that_a_foreign_key_pins.md) | faults |
 | [Three clients that each send one short plain query after another keep a capture of a few seconds from ever ending](short_queries_starve_a_capture_for_ever.md) | faults |
 | [Sixty nodes that share 32 cores with their clients do not pass the promise check](sixty_starved_nodes_fail_the_check.md) | faults |
 | [While one program floods a node with a join that takes 60 ms to plan, another user's everyday scenario waits 10 s and more, the administrator cannot sign in, and the program's own statement_timeout fires many seconds late](statements_that_are_dear_to_plan_keep_everyone_out.md) | faults |
@@ -96,60 +61,47 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [ADBC, and so polars' write_database, cannot create a table from a frame that has a list: 42601](adbc_cannot_write_a_frame_with_a_list.md) | refused |
 | [`jsonb_array_elements(invoice -> 'lines')` over one invoice of 385 kB gets 53200 on a node of 1 GiB](argument_of_unnest_is_computed_for_each_element.md) | refused |
-| [With `search_path = a, b` and no USAGE on b, fee(1) gets 42501 for b.fee(integer)](call_is_refused_for_a_schema_that_its_user_cannot_use.md) | refused |
 | [`LEFT JOIN LATERAL unnest(tags) ON true` over one array of 12,000 integers gets 53200 on a node of 1 GiB, and so does `ARRAY(SELECT … FROM unnest(tags))` over two of 20,000](each_element_carries_its_whole_array.md) | refused |
 | [A folder's column is refused once its widest file has gone](expired_file_changes_a_folder_columns_type.md) | refused |
 | [One day's file in which every list is empty makes a whole external table unreadable, and its capture cannot be refreshed](file_of_empty_lists_stops_a_folder.md) | refused |
 | [A Parquet folder's column of bytes is not left out, but taken for text](folders_column_of_bytes_is_taken_for_text.md) | refused |
+| [After a column is dropped or renamed, a scenario's subquery silently takes the outer row's value for it, and the scenario deletes every row](former_name_in_a_subquery_goes_to_the_outer_row.md) | refused |
 | [Under overload the gate refuses a quote for one customer, which reads 23 terms in a millisecond](gate_refuses_a_quote_for_one_customer.md) | refused |
 | [A grantee is refused a declared statement on a table that the query does not read](grantee_is_refused_a_declared_statement_on_an_unread_table.md) | refused |
+| [Under ALL, a grantee can no longer change a rate in sum(pay * rate), once the capture's result has an ordinary ORDER BY](grantee_is_refused_a_rate_once_the_report_is_sorted.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
-| [CREATE CAPTURE over a.fee(integer) fails because of b.fee(integer), which comes later in the path and is never called. 0.6 makes the capture](hidden_function_of_a_later_schema_stops_a_capture.md) | refused |
-| [After an Iceberg table is moved to another folder, a node that has read it goes on reading the old files, and fails for good once they are deleted](iceberg_table_that_was_moved_is_read_at_its_old_paths.md) | refused |
 | [An Iceberg table of format 3 cannot be read while it keeps any snapshot from its days in format 1: 22P04, as if its metadata were damaged](iceberg_upgraded_from_format_1_to_3_is_unreadable.md) | refused |
 | [An idle cluster refuses most of a dashboard's 30 quick queries with 53000, "retry after 40000 ms", long after one slow query with the same words has ended](idle_cluster_refuses_quick_statements_after_a_long_one_of_their_shape.md) | refused |
 | [`INFER` refuses `22:00-05:00` for a `timestamptz`](infer_refuses_a_time_that_may_be_a_slot.md) | refused |
-| [A LIMIT over an endless recursion joined to unnest gets 53400](limit_no_longer_stops_a_recursion_beside_a_list.md) | refused |
 | [A lone `COPY … FROM 'file'` that comes by the extended protocol, as JDBC sends everything, is not tried again after a conflict](lone_copy_by_the_extended_protocol_is_not_retried.md) | refused |
 | [Fifteen calls of a STRICT function `x + 1` inside one another get 54001, as do eight of a CASE that reads its parameter five times](nested_calls_multiply_their_arguments.md) | refused |
-| [array_agg beside a series gets 22P02 for a subquery's cast that a CASE guards](order_of_runs_computes_a_guarded_value.md) | refused |
 | [The primary key that Django, Rails or SQLAlchemy declares is called a syntax error, or a type that does not exist](orm_keys_are_called_mistakes.md) | refused |
 | [A pipeline's first statement is described at one snapshot, and run at another](pipeline_is_described_at_another_snapshot.md) | refused |
-| [A scenario that halves the price of calls during a promotion is refused if it has five million calls, and its dates come from a table of one row](promotion_from_a_table_of_one_row_is_refused.md) | refused |
 | [PURGE fails with 53400, however often it is sent, once deleted rows lie in over 4,000 partitions of a shard](purge_fails_for_a_customer_in_over_4000_partitions.md) | refused |
 | [A few subqueries still fail on a row that PostgreSQL never computes them for](rare_subqueries_fail_on_unneeded_rows.md) | refused |
 | [A transaction cannot commit after a `REVOKE` on a table to which it writes nothing any more](revocation_fails_a_commit_for_a_write_that_was_rolled_back.md) | refused |
 | [While another user floods three nodes, a third of the scenarios about four listed customers get 53000](scenario_about_four_customers_is_shed.md) | refused |
-| [A named scenario with fee(n) gets 42883 "fee(numeric) does not exist" once n becomes a numeric, though that function exists. 0.6 answers](scenario_fails_once_its_column_is_widened_to_another_overload.md) | refused |
+| [After p.fee is renamed to price, a scenario that is written wholly in today's names gets 42702 if another relation has a column `fee`](scenario_in_todays_names_is_refused_for_a_former_one.md) | refused |
 | [A few rare requests have another outcome than in PostgreSQL](small_differences_from_postgresql.md) | refused |
 | [On twelve nodes, `ORDER BY note LIMIT 50000`, an answer of 1.6 MB, gets 53200 while nothing else runs](sort_under_a_limit_fails_on_a_dozen_nodes.md) | refused |
 | [A statement that only a later subquery's capture needs fails on today's rows](statement_for_a_subquerys_capture_fails_on_todays_rows.md) | refused |
-| [A statement's question does not know a column by its captured name](statements_question_does_not_know_a_columns_former_name.md) | refused |
 | [Once a captured table is dropped, a scenario's subquery over a column that no class reads gets `WI001`](subquery_over_a_dropped_table_is_refused.md) | refused |
-| [A scenario gets 23503 for a key that exists today and in the asked capture, if any subquery reads an older capture of the parent](subquery_over_an_older_capture_loses_the_parents_key.md) | refused |
 | [A sweep is refused though its input moves an attribution two questions down](sweep_over_a_nested_attribution_is_taken_for_unused.md) | refused |
-| [trace() fails on rows that WHERE keeps away from a series or jsonb_array_elements](trace_fails_on_a_guarded_list.md) | refused |
 | [`INFER` takes two long names for one](two_long_names_are_taken_for_one.md) | refused |
 | [Of two overlapping `PURGE`s of different tables that one capture reads, one gets `WI004`, on a healthy node](two_purges_of_one_captures_tables_fail_each_other.md) | refused |
-| [A function of 0.6 with `FROM customer WHERE id = customer` fails after the upgrade](upgrade_breaks_a_function_whose_parameter_has_its_tables_name.md) | refused |
 | [The upgrade from 0.4 refuses some sound views over `what_if()`](upgrade_refuses_a_call_whose_statements_keep_their_meaning.md) | refused |
 | [The upgrade from 0.2 refuses some scenarios that are younger than their table's last dropped column](upgrade_refuses_a_scenario_younger_than_the_dropped_column.md) | refused |
-| [WHY NOT gets 22P02 for a cast in a lateral subquery that WHERE guards, though the capture answers](why_not_fails_on_a_guarded_cast_in_a_lateral_subquery.md) | refused |
+| [The upgrade from 0.6 stops the schedule of a capture over a view of to_jsonb(t), if a column of t was renamed before the capture was made](upgrade_stops_the_schedule_of_a_capture_of_a_views_whole_row.md) | refused |
 | [Where over 16 operators can affect a row, `WHY NOT` may stop early or give `53400`](why_not_gives_up_past_sixteen_operators.md) | refused |
 | [WHY NOT gets 0A000 for any capture that has a json column and a LIMIT or DISTINCT ON, such as the top ten with json_agg of their lines](why_not_refuses_a_json_column_under_a_limit.md) | refused |
 | [WHY NOT gets 53400 about any missing row of a tree whose root is its own parent, also where one plain filter is to blame](why_not_runs_a_recursion_without_its_end.md) | refused |
 | [A capture of a price waterfall, in which each step looks its rule up by the amount so far, takes about 3.5 times as long with each step](capture_of_chained_lookups_takes_exponential_time.md) | slow |
 | [A target list with a dozen filters costs over ten times its query to capture with WHY NOT and one price](capture_with_why_not_costs_many_queries.md) | slow |
-| [A circuit is ten times slower than a scan when most of an outer join's partners go](circuit_is_slower_than_a_scan_when_most_partners_go.md) | slow |
 | [Some captures cost over ten times their query, and some scenarios are slower than their rerun](costs_pass_their_bounds.md) | slow |
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [A join on a unique key and a sum takes four to ten times as long as it did](join_on_a_unique_key_and_a_sum_is_five_times_slower.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
 | [The migration binds each view with a question twice for every schema](migration_binds_every_view_twice_for_each_schema.md) | slow |
-| [One note of 2 MB among 300,000 short ones makes a Parquet file, as pyarrow writes it by default, many times slower to query and to load](one_long_text_makes_a_parquet_file_crawl.md) | slow |
-| [Calls are rated by their longest prefix](repricing_one_prefix_costs_more_than_the_rerun.md) | slow |
-| [If a capture of invoices has their lines as JSON, the sum of its totals under a price cut takes 14 to 20 times its rerun](scenario_builds_json_that_nobody_reads.md) | slow |
-| [A declared scenario that changes 300 of 500 rates, a statement each, takes 10 ms](scenario_of_many_statements_crawls_under_a_check.md) | slow |
 | [A declared scenario of 10% more traffic takes seconds: over ten times as long as really inserting the rows and running the query](scenario_that_adds_many_rows_is_slower_than_doing_it.md) | slow |
 | [A scenario that names one key asks every shard](scenario_that_names_a_key_asks_every_shard.md) | slow |
 | [`trace()` of a chain of joins takes exponential time](trace_of_a_chain_of_joins_takes_exponential_time.md) | slow |
@@ -318,6 +270,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [The difference of two times on `pg_catalog` had no days](age_on_pg_catalog_has_no_days.md) |  |
 | [array_agg over a sorted subquery takes the order of another aggregate in the same SELECT that has a DISTINCT or an ORDER BY](aggregate_takes_its_neighbours_order.md) | None. Each already had a window of its own. |
 | [The alias `"stored SQL"` escaped the check of day-first dates](alias_escapes_the_check_of_day_first_dates.md) |  |
+| [A typed scenario's whole row still has a column's former name, if that word is an alias or another relation's column](alias_gives_a_typed_whole_row_a_columns_former_name.md) | A whole row has today's key also for a column that the statement calls by its former name, and lacks a dropped column. |
 | [After `DROP COLUMN`, a join's list of aliases went by the captured places](aliases_of_a_join_have_the_captured_places.md) |  |
 | [`ALLOW (SCENARIO name)` froze a default of `now()`](allow_scenario_freezes_a_parameters_default.md) |  |
 | [With ov(date) and ov(float8), ov('20260101') is taken for a float](ambiguous_call_is_answered.md) | A typed call that 0.6 answered by a guess gets `42725`. What 0.6 stored keeps its choice, and a capture with such a call is `stale`. |
@@ -345,8 +298,12 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A `what_if()` in a statement took the input of a sweep further in](call_in_a_statement_takes_an_inner_sweeps_input.md) |  |
 | [A write to a temporary table that was cancelled or timed out had taken effect](cancelled_temporary_write_takes_effect.md) | A cancel that comes so late waits for that call to the catalog, and the statement succeeds. |
 | [A capture was not `stale` after its view was replaced](capture_is_not_stale_after_its_view_is_replaced.md) | Listing a capture over views parses its definition. One is also stale once its view is dropped or renamed, and one of 0.4 once a table beneath it is renamed. |
+| [A capture that reads a `timestamptz` out of JSON does not notice new rules for the zone that the JSON names](capture_of_json_to_record_misses_new_time_zone_rules.md) | Such a capture of an earlier version is in doubt. |
+| [A scenario that breaks a foreign key gets figures, if the SELECT also reads a capture that is older than the key. 0.6 too](capture_older_than_a_foreign_key_takes_its_check_away.md) | A key that both know may be checked twice, if there is another that only one knows. |
 | [A scenario gives rows where its rerun fails in the key of an inner sort](capture_skips_the_key_of_an_inner_sort.md) | Terms for the key's divisor. An older capture gets the check at its next refresh. |
 | [A capture with a `*` and no view was listed as stale after a new column](capture_without_a_view_stays_stale_after_a_new_column.md) |  |
+| [In a session with a time zone, as JDBC's always has, a capture that was just made is nine hours old, or lies in the future](captured_at_is_hours_off_in_a_time_zone.md) | Their texts end in an offset, and drivers give a time with a zone. |
+| [In a session that is not in UTC, a capture or a backup of a moment ago is hours old, or in the future](captured_at_is_off_by_the_sessions_time_zone.md) |  |
 | [A capture that version 0.2 made with wrong terms gave wrong answers until it was refreshed](captures_of_0_2_keep_wrong_terms.md) | One more binding for each capture on each node. A capture in doubt is as slow as its query until it is refreshed, and is refused if its tables are gone, under `undeclared = 'refuse'`, if its columns would now have other types, and by `SHOW POLYNOMIAL`. The doubt may be needless: the new plan may give the same rows, and most floats were printed rightly. Of 33 common shapes of query that 0.2 captured, one was in doubt, with `lag` and `lead` over two windows. A float that is cast to text has to stay in doubt, since only its value tells whether 0.2 printed it rightly. Other casts to text are trusted, and so is TPC-H Q15 as `whatif-bench tpch` captures it. For an `IN` behind a guard see `unguarded_capture_of_0_2_is_refused`. Rows that 0.2 read wrongly (`footer_cache_confuses_files`, `resumed_read_doubles_rows`) leave no mark, and a text that no longer binds keeps its stored plan. |
 | [A key of grouping sets and its cast were one key](cast_makes_no_key_of_its_own.md) | `s::text` beside `s` is also refused where `s` is not known to be a `text`, as in an older table or a capture. |
 | [A change with a cast from or to text in its `WHERE` failed where PostgreSQL succeeds, or the reverse](cast_through_text_is_tested_too_early.md) |  |
@@ -462,6 +419,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [`pg_table_is_visible` was true for a table that another hides](hidden_table_is_visible_in_pg_catalog.md) |  |
 | [A transactional Hive table that had only been inserted into gave each row twice](hive_table_of_deltas_is_loaded_twice.md) | Such a table is refused before any compaction too, as the manual always said. |
 | [HTTP answers 503, "nothing happened", after a write of the same request has committed](http_says_nothing_happened_after_a_write.md) | A request of several statements is no longer tried again by the node after a conflict. |
+| [After a catalog's table is set back to earlier metadata and altered anew, a node answers by the columns of the commit that was given up](iceberg_answers_by_metadata_that_was_given_up.md) | A capture of an Iceberg table is `stale` once after the upgrade, since it recorded the former fingerprint. To keep both fingerprints was rejected: the capture of a table that was set back would have stayed current. |
 | [An Iceberg table that was moved from Hadoop's catalog to another goes on showing its old rows](iceberg_is_stale_after_a_move_to_another_catalog.md) | Up to two more files are read for each statement, and `version-hint.text`. |
 | [An Iceberg table goes on showing its old rows after `write.metadata.path` is set](iceberg_is_stale_after_its_metadata_path_is_set.md) | Two more listings for each statement, and one for each further folder of the table that is neither its data nor a partition, up to 32. |
 | [Iceberg metadata that a writer wrote and failed to commit is read as the table](iceberg_metadata_that_was_never_committed_is_read.md) | Most existing Iceberg tables are refused, and their schedules stop, until an administrator sets their location. A guess can still read what was not committed, and says so in each statement. |
@@ -470,6 +428,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [An `IN` list lost its members to one that only seemed to fail](in_list_loses_its_members.md) |  |
 | [`INFER` cut a file of semicolons at its decimal commas](infer_cuts_a_european_sheet_at_its_decimal_commas.md) | A file of commas whose header and rows all have as many semicolons needs a list of columns. |
 | [Under INFER, a later file's values lose their `Z`, or their date, with no error and no notice](infer_cuts_a_later_files_zone_or_date.md) |  |
+| [COPY … INFER still loads an exact total if another of its numbers is a weighted mean or a maximum, and JSON's amounts stay text if one is "0" and another "0.00"](infer_loads_a_total_beside_a_weighted_mean.md) |  |
 | [COPY … INFER does not see a table that its name stands for, unless that is in the first schema of the path](infer_loads_past_a_temporary_table_into_a_new_one.md) |  |
 | [One `n/a` makes INFER store a column of amounts as text, so 9.90 is the dearest fee](infer_makes_amounts_text.md) | A file that was meant to have such a column as text needs its table made first. |
 | [One `n/a` made `INFER` store amounts as text, and nothing said so](infer_makes_amounts_text_without_a_notice.md) | Postcodes and telephone numbers get that notice too. |
@@ -514,6 +473,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A lever offered a plan that the capture lacked](lever_offers_a_plan_that_the_capture_lacks.md) |  |
 | [`CREATE TABLE AS` gave a scale out of a subquery with `LIMIT ALL`](limit_all_gives_a_scale.md) | A `WITH` query with `LIMIT ALL` now [loses a scale](folded_case_loses_its_scale_on_the_way_up.md), as one with any other limit does. |
 | [The same `ALTER CAPTURE … ALLOW` makes a capture `stale`, once its function has gained an overload](line_that_is_allowed_again_makes_a_capture_stale.md) | To send a line again does not renew its function. `REFRESH CAPTURE` does. |
+| [array_agg over unnest still sorts a list by value if the view with the list is a join's right side, or a window or an ORDER BY of the row's key lies between. 0.6 too](list_still_comes_sorted_by_value_behind_a_join_or_a_window.md) | One more window where such an order shows. Earlier captures of such queries are in doubt. |
 | [Under `DMY`, a sweep's `'01.04'` has the month first if stored SQL adds the year](listed_day_and_month_is_read_with_the_month_first.md) |  |
 | [Only the first page of a spoilt S3 listing was loaded](listing_ends_early_in_silence.md) |  |
 | [In a view, the literal argument of a user's function named `trace`, `answer` or `sources` is read in the reader's time zone](literal_of_a_function_named_trace_takes_the_readers_zone.md) | A stored text that has one of those five words is parsed once or twice more, for a reader in another zone. |
@@ -526,6 +486,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A condition outside a `MATERIALIZED` query can hide an error inside it](materialized_is_no_fence.md) | What can fail is computed once more, unless the answer computes all of it. |
 | [A materialised query's error is missed under an offset, ties or a window, and raised under an empty total](materialized_query_is_unchecked_under_offset_ties_or_a_window.md) | A materialised query with a sum of intervals or floats is computed once more if the answer does not compute it all. That check has no gate, so a sum that does overflow fails even if the query is joined to no rows. |
 | [A column of a materialised `WITH` query that nobody reads may raise no error](materialized_query_skips_an_unused_column.md) | A capture keeps terms for a check that its classes reach. |
+| [A member of a varchar[] is taken for a text beside a char(n), so its trailing spaces count and rows are lost without a word](member_of_a_varchar_array_counts_its_spaces.md) | Of an array column that an earlier version made without a length it is not known. A member whose trailing spaces matter beside a `character` is then refused, until the column is given its type again. |
 | [A merge of small segments could take two that were no neighbours](merge_finds_a_run_around_another.md) |  |
 | [`MERGE` took away a key that `RESTRICT` protects](merge_ignores_restrict.md) | Under `RESTRICT`, a query for each edit, and a second pass over the lots. |
 | [A large MERGE commits though it takes away a key that ON DELETE RESTRICT protects](merge_in_lots_ignores_restrict.md) | Under `RESTRICT`, the rows of the lots stay in memory while the other constraints are checked. |
@@ -566,6 +527,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [Numbering the items of FROM made relaxed SQL fail on rerun, or be refused](numbering_rows_spoils_relaxed_sql.md) | There, two windows may again take rows that look alike in different orders in PostgreSQL: see `relaxed_sql_numbers_rows_too_coarsely`. |
 | [Two old images and two voters that were down while a node was added answer without an acknowledged load](old_images_beside_voters_that_were_replaced.md) |  |
 | [A change by a table's old name reached the older of two captures, and not the newer](old_name_changes_only_one_of_two_captures_of_a_table.md) |  |
+| [After the upgrade from 0.5, a capture answers a scenario on which its own rerun, a new capture and PostgreSQL fail](older_capture_answers_where_its_rerun_fails.md) | Such captures need a refresh after the upgrade. |
 | [A capture of 0.4 over a view turned stale when the table beneath was renamed](older_capture_over_a_view_turns_stale_at_a_rename.md) |  |
 | [An older capture can miss an overflow, or the error of a subquery's column, beside a NULL](older_capture_skips_an_overflow.md) | Everyday sums of 0.2.2 have the mark too. Without their tables they need that statement once. |
 | [A named scenario lost a renamed table that an older node had written to](older_node_forgets_former_names.md) |  |
@@ -599,8 +561,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A portal whose query reads its table only through a function shows rows that were written after its Bind](portal_over_a_function_sees_later_writes.md) | A portal that is bound ahead of its execution takes a snapshot also for a function that reads nothing. |
 | [A portal that writes looked up its names when it was executed, not when it was bound](portal_that_writes_finds_its_tables_late.md) | That refusal, where PostgreSQL writes to the first table. A table that is dropped and made again in between is written to, where PostgreSQL refuses the `DROP`. With a search path or temporary tables, a `Bind` whose `Execute` has not arrived parses the statement once more. |
 | [A prepared statement's parameter changed its type along with the column beside it](prepared_parameter_changes_its_type.md) |  |
+| [A prepared statement's timestamptz literal moves with each SET TIME ZONE](prepared_statement_reads_its_literals_again_in_another_zone.md) | One more parse after a change of zone. Unlike in PostgreSQL, the instants also outlast DDL on the table. |
 | [A prepared `SELECT *` goes on answering after its columns have changed places](prepared_statement_swaps_its_columns.md) |  |
 | [`has_table_privilege()` and its kin fold a role's name](privilege_functions_fold_a_roles_name.md) |  |
+| [PURGE succeeds, and turns a capture's 5.00 into 0.05: it applies a function's former definition to a column that has been converted since](purge_applies_an_old_function_to_a_converted_column.md) | `PURGE` also gives `WI004` if the two changes had nothing to do with each other. Nothing recorded tells those cases apart. |
 | [PURGE turned a capture to the view that had taken a name](purge_follows_a_renamed_view.md) | A view that was replaced reaches a capture only by `REFRESH CAPTURE`. An optional field in a capture's entry holds the views' queries. An earlier version noted none, so its capture over views gets `WI004` once a table of it is altered, until it is refreshed. |
 | [`PURGE` turned a capture to a view that had taken its table's name](purge_follows_a_view_in_the_tables_place.md) | `WI004` until the capture is refreshed, also if the view in a table's place lists all its columns, or if a view was made again after a harmless rename or drop of a column. |
 | [`PURGE` changes what a capture of whole rows shows: it gains the columns that its table has got since, and a grantee reads them](purge_gives_a_captures_whole_row_a_later_column.md) | One more binding of the query, if one of its tables has other columns than were pinned. |
@@ -623,18 +587,23 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [The default of a function with a quoted body is read in the caller's time zone, and so is six hours off](quoted_functions_default_is_bound_at_each_call.md) | The functions that a default calls cannot be dropped without it. A capture that 0.6 made with a moved default is `stale`. |
 | [A rebuild of an empty table by `DELETE` and `COPY` beside a `NEW_FILES` load leaves each file in it twice](rebuild_of_an_empty_table_takes_files_twice.md) | A plain load in a transaction block gets `40001` if `NEW_FILES` has taken one of its files meanwhile. |
 | [After a clean stop that one of five nodes does not survive, `whatif cluster recover` says to drop intact tables](recover_says_to_drop_intact_tables.md) | The command waits for nodes that are joining. |
+| [A WHERE on a recursion's key hides the errors of all other keys, also under MATERIALIZED](recursion_skips_the_errors_of_other_keys.md) | A query for one key of a recursion that can fail computes all keys, as PostgreSQL does. A condition on a capture's rows still reads only its own. Under a `LIMIT` without a sort there is no check, since such a recursion need not end. |
+| [A recursion whose seed has no row gives none, though its step has a branch that needs no earlier row](recursion_with_an_empty_seed_skips_its_step.md) |  |
 | [A refresh after a reload counted a formerly heavy key's rows twice](refresh_after_a_reload_counts_a_formerly_heavy_key_twice.md) | The one refresh after such a reload exchanges rows, or starts afresh. |
 | [A refresh kept terms whose scope had been judged by other time zones](refresh_keeps_terms_whose_scope_had_other_time_zones.md) | Such a capture is rerun after any new edition, until it is refreshed. |
 | [After a view is reworded and the capture refreshed, `WHY NOT` looks for its operators where they were](refresh_leaves_why_not_with_old_positions.md) | Such a refresh is a full one. |
 | [A scenario for `prices` changed a refreshed capture of `old_prices`](refreshed_capture_of_the_old_table_takes_the_scenario.md) | None. Until it is refreshed, the scenario does go on changing such a capture, as docs/sql.md says. |
 | [A `regclass` as text was a number, and `has_schema_privilege` was always true](regclass_as_text_is_a_number.md) | None. Without the cast to text, it is [still shown as a number](more_small_differences_from_postgresql.md). |
 | [`'Plans'::regclass` was not folded](regclass_keeps_its_case.md) | Capitals now need quotes there, and an unknown name is an error, as in PostgreSQL. |
+| [WHY NOT explains a row of a recursion under a LIMIT or row_number(), and relaxed_sql does not give that row on PostgreSQL](relaxed_sql_cannot_break_a_recursions_ties.md) | None. It does not reach [a recursion whose seed has an order](relaxed_sql_leaves_the_partners_of_a_sorted_seed_tied.md). |
 | [Two FETCH FIRST ROW ONLY were one operator to relaxed_sql, which dropped both](relaxed_sql_drops_two_limits_for_one.md) | A capture of 0.2 with two such limits answers `WHY NOT` by reruns until it is refreshed. |
 | [relaxed_sql reads today's clock if now() or current_date is inside a function](relaxed_sql_drops_what_it_wrote_into_a_function.md) | Two more bindings for each explanation with a call. SQL that carries a definition runs here, and not on PostgreSQL; that is now so also for a function that reads the clock. |
 | [Relaxed SQL was checked to bind, but not to be the query that was searched](relaxed_sql_is_not_held_to_its_plan.md) | An explanation whose outline differs needlessly costs a run of its query. |
 | [WHY NOT named a condition on now() or current_date, but left it in relaxed_sql](relaxed_sql_keeps_a_condition_on_now.md) | Each `WHY NOT` binds the capture's query again, which also mends captures of 0.2, and binds each relaxed query. |
 | [`relaxed_sql` kept the names from before a rename](relaxed_sql_keeps_the_names_before_a_rename.md) | Each explanation looks its tables up in the catalog's snapshot. |
+| [relaxed_sql does not give its row on PostgreSQL if the query has ARRAY(SELECT …): the members come in another order](relaxed_sql_leaves_an_arrays_order_open.md) |  |
 | [relaxed_sql dropped a quote from some names and typed strings](relaxed_sql_loses_quotes.md) |  |
+| [relaxed_sql lacks the row on PostgreSQL, if the capture reads a view from another time zone that has an array literal of instants](relaxed_sql_moves_a_views_array_of_instants.md) |  |
 | [An explanation did not hold in PostgreSQL where ordered rows were joined before relaxed SQL numbered them](relaxed_sql_numbers_a_whole_join.md) | Such relaxed SQL is longer. That for an alias has a further join, so it is run on the pinned versions before it is returned. |
 | [An explanation did not hold in PostgreSQL where tied rows of a sorted subquery were joined to several partners](relaxed_sql_numbers_rows_too_coarsely.md) | Such a query has one more window, which is partitioned and so is spread over the nodes. Its equal rows are numbered otherwise than before, and than in a capture made before. Each such explanation costs a run of its query. Once the tables are gone that run cannot be made, so the two other differences then go unchecked. |
 | [`relaxed_sql` read a namesake that came earlier in the search path](relaxed_sql_reads_a_namesake_in_the_search_path.md) |  |
@@ -643,12 +612,15 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [`relaxed_sql` showed `"as stored"(…)`](relaxed_sql_shows_the_record_of_stored_columns.md) |  |
 | [relaxed_sql did not run in PostgreSQL if a sorted branch of a UNION had NULL as a column](relaxed_sql_sorts_by_an_untyped_literal.md) |  |
 | [An explanation did not hold in PostgreSQL where relaxed SQL could not name the order of a window's ties](relaxed_sql_still_leaves_ties_open.md) | Such relaxed SQL is longer. A window with `lag` or the like computes a `row_number` too if another follows. Rows that are alike may be paired otherwise with the results of two windows than before. |
+| [relaxed_sql is a syntax error on PostgreSQL if the query takes a member of a parameter, as in $rates[tier]](relaxed_sql_with_an_array_parameter_does_not_run.md) |  |
 | [A transaction that renames a view brings it back, though it has been dropped meanwhile](rename_brings_back_a_dropped_view.md) |  |
 | [After a rename, a named scenario read today's rows under a statement's question](rename_turns_a_named_scenario_to_todays_rows.md) |  |
 | [Files that Arrow has partitioned anew are loaded with invented keys](repartitioned_pandas_files_get_invented_keys.md) |  |
+| [A MERGE stores 1 for floor(sum) of ten floats of 0.1](repeated_sum_of_floats_is_one_that_postgresql_cannot_give.md) | Each such sum reads its rows once more, and sorts its different terms twice. |
 | [Once a column was replaced by another of its name, declared scenarios failed or gave the baseline](replaced_column_refuses_declared_scenarios.md) | That refusal lasts until the capture is refreshed, and goes by the name anywhere in a statement that changes or reads the table. At first it went by all statements, and so refused those about other tables. |
 | [A machine that woke after it had been replaced shared its successor's lease, and missed writes](replaced_machine_answers_the_old_way.md) | A node that returns after a reboot, on another disk or from 0.2, while the map still has it as up, waits up to a lease (7 s) before it serves. |
 | [An object that was overwritten during its load gave rows of both versions](replaced_object_loads_a_mixture.md) | One optional field in the description of a file that nodes send each other. |
+| [A slow CREATE OR REPLACE CAPTURE undoes an acknowledged REFRESH, for a table that the capture pins for a foreign key](replacement_takes_a_linked_table_back_past_a_refresh.md) |  |
 | [A change reported a NULL in a `NOT NULL` column where PostgreSQL reports another value's overflow](rerun_checks_not_null_before_other_values.md) |  |
 | [A rerun missed an error beside a constant that its scenario had assigned](rerun_folds_an_assigned_constant.md) | Such a rerun reads the column that it overwrites, and tests conditions on it row by row. |
 | [A rerun took a parameter's default from the old time zones](rerun_keeps_a_default_of_the_old_time_zone.md) |  |
@@ -661,12 +633,15 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [After a `DELETE` that was sent again had been acknowledged, other nodes still showed the row](retried_delete_leaves_other_nodes_stale.md) | None beyond that. |
 | [RETURNING shows a value that was not stored](returning_shows_a_value_that_was_not_stored.md) |  |
 | [The default of a `date[]` that became a `timestamptz[]` was converted in the zone of the `ALTER`](retyped_arrays_default_is_converted_in_the_alterers_zone.md) |  |
+| [After a retyping, CHECK (r IN (n, 1)) over a real takes a row that PostgreSQL refuses, and CHECK (CASE n WHEN 1 …) refuses one that it takes. 0.6 agrees with PostgreSQL](retyped_check_gets_casts_in_a_list_and_a_case.md) | After a change of type the condition is shown in PostgreSQL's longer form. |
+| [A retyped `CHECK` still loses two kinds of cast](retyped_check_still_loses_some_casts.md) |  |
 | [A change of type gives a `CHECK`'s literal another meaning](retyped_column_changes_its_checks_literals.md) | The constraint is listed with those casts from then on. |
 | [A change of type added casts to a `CHECK` that PostgreSQL's lacks](retyping_adds_casts_to_a_check_that_postgresql_lacks.md) |  |
 | [A few conjuncts of a change were tested in another order than in PostgreSQL](rewritten_conjunct_has_another_cost.md) |  |
 | [A role named `"10"` takes the administrator's place in `has_table_privilege`](role_named_10_takes_the_administrators_place_in_the_catalog.md) |  |
 | [Over sorted rows, some groups show another of equal values than PostgreSQL](rollup_and_ordered_aggregates_lose_the_order_of_equal_values.md) | Only such groups over ordered rows fold texts. |
 | [After columns were renamed and another dropped, a scenario changed the wrong column](scenario_changes_the_wrong_column_after_renames.md) | `Version` has a new field, `renames`, which 0.2 ignores and loses. Renames that 0.2 made cannot be followed past a dropped or retyped column. |
+| [A named scenario that calls label(text) answers by label(varchar) once its own function is dropped](scenario_goes_over_to_the_varchar_overload_of_a_dropped_function.md) |  |
 | [With a named scenario first in search_path, a capture answered with its baseline](scenario_in_search_path_gives_the_baseline.md) | One look-up for each schema in a path other than the default. |
 | [A named scenario was not listed among the schemas](scenario_is_not_among_the_schemas.md) |  |
 | [While a named scenario was being replaced, a node could answer the old way after another had shown the new](scenario_is_read_the_old_way_after_it_was_shown.md) | While a write commits, a statement that looks its name up is resolved twice, and waits for the catalog. One with over 16 questions in its `FROM` does so for any write. Such a rename writes one more manifest for each capture of the table. A view no longer waits for a write to something that it does not read. |
@@ -678,6 +653,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A scenario that broke a constraint got a figure](scenario_that_breaks_a_constraint_is_answered.md) | None for a table without constraints, or a statement that sets no constrained column. Scripts that declare constraints have to keep them, or say `NOT ENFORCED`. |
 | [In one SELECT under one scenario, two captures of the same query and the table itself give different totals](scenario_with_a_sum_of_floats_differs_between_its_captures.md) | Each term of such a sum is made a decimal, and the last digits may be none that PostgreSQL gives. Statements without a sum of floats pay nothing. Nor does a scenario about one capture. |
 | [After one node has shown a new contract, another still answers a scenario that deletes its plan, where PostgreSQL gives 23503](scenarios_constraint_is_checked_on_rows_older_than_another_node_showed.md) | Such a scenario asks the catalog while a linked table is being written. |
+| [A capture with REFRESH EVERY stays stale for good after a write to a table that it pins for a foreign key, and judges scenarios by that table's old rows](schedule_ignores_a_table_that_a_foreign_key_joins.md) | A scheduled capture is refreshed after writes to those tables too. |
 | [A schedule goes on with a view's former meaning, once that is made again over a new column](schedule_misses_a_view_made_again_over_a_new_column.md) |  |
 | [A scheduled capture stayed stale after its table was renamed](scheduled_capture_stays_stale_after_a_rename.md) | A rename alone no longer makes any capture stale. |
 | [With two schemas in the path, `fee(1)` calls `a.fee(numeric)`, though `b.fee(integer)` fits exactly](search_path_picks_a_function_by_name_alone.md) | None where only one schema has the name. |
@@ -688,7 +664,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [`SEEK` can miss a turn between two values that it tried, and still gives a verdict](seek_misses_a_turn_between_two_values.md) | A target that is out of reach takes up to a minute, or 3 s where the range is given up. Whether it is depends on the pace of the tries, so a busy cluster may say `not_found` where an idle one says `unreachable`. |
 | [`SEEK` named neither neighbour of the crossing](seek_names_neither_neighbour.md) |  |
 | [SEEK and SWEEP went by whole numbers if the input went into an INSERT or into a table that was asked directly](seek_takes_whole_steps.md) |  |
-| [`SERIALIZABLE` forgot the rows that a constraint had read](serializable_forgets_what_a_constraint_has_read.md) | More `40001` for transactions that roll back to a savepoint. A write that a later one undoes is [still forgotten](serializable_forgets_the_check_of_a_write_that_another_undid.md). |
+| [`SERIALIZABLE` forgets the check of a write that a later write undid](serializable_forgets_the_check_of_a_write_that_another_undid.md) | More `40001` under `SERIALIZABLE` for transactions that write one table twice. |
+| [`SERIALIZABLE` forgot the rows that a constraint had read](serializable_forgets_what_a_constraint_has_read.md) | More `40001` for transactions that roll back to a savepoint. A write that a later one undoes was [forgotten for longer](serializable_forgets_the_check_of_a_write_that_another_undid.md). |
 | [`SERIALIZABLE` missed a change of the constraints that it had read](serializable_ignores_changed_constraints.md) | A serializable writer that has looked a table up gets `40001` if that gains or loses a constraint, or a child. |
 | [`SERIALIZABLE` commits although a system view that it read has changed](serializable_ignores_system_views.md) | More `40001` under `SERIALIZABLE`. Other commits wait for the two steps of one that has listed names. Serializable commits that looked up the same schema take turns. A block's snapshot is now also taken by `whatif.captures`. |
 | [`SERIALIZABLE` commits although a view or a named scenario that it read has been replaced](serializable_ignores_views_and_scenarios.md) |  |
@@ -696,6 +673,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A `SERIALIZABLE` writer commits the value of a function, though an overload that fits better was made meanwhile](serializable_misses_a_function_that_was_made_meanwhile.md) | The commit of such a transaction is decided again if any name changes at that instant, as it is after a listing. Only a changed overload makes it fail. |
 | [`SERIALIZABLE` overlooks a change to the grants or comments of a table that it has read](serializable_misses_changed_grants.md) | A serializable writer gets `40001` beside a `GRANT` on a table that it has read. |
 | [The rows that a recursion's step makes of a list or a series come sorted by value](series_in_a_recursive_step_loses_its_order.md) | Where its order shows, such a recursion sorts each round, runs on one node, and is run whole under a scenario. |
+| [After set_config('TimeZone', …), as Django sends it, a driver goes on showing instants in the former zone, and so on another day](set_config_does_not_tell_the_driver_its_zone.md) | Nine look-ups a statement. Not measured. |
 | [`set_config` gives its argument back, and not the setting's value](set_config_gives_its_argument_back.md) |  |
 | [`set_config(name, NULL, …)` succeeds and does nothing](set_config_to_null_keeps_the_scenario.md) |  |
 | [After SET scenario, INSERT … SELECT from a capture stored the baseline](set_scenario_is_ignored_by_writes.md) |  |
@@ -704,6 +682,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A spreadsheet's last line of totals is loaded as a row under INFER, and every sum is doubled](sheets_total_doubles_every_sum.md) | Under `INFER`, four columns of text are searched for labels in each file's first 1,048,576 rows. |
 | [A sheet's line of totals was loaded as a row, and nothing said so](sheets_total_is_loaded_as_a_row.md) | The numbers of each text's first 1,048,576 rows are added up. |
 | [A CSV without a header that lacks its last column, under a folder such as month=3, is loaded with its fields in the wrong columns. 0.6 gives 22P04](short_file_under_a_folder_is_shifted_into_other_columns.md) |  |
+| [A division by zero in the 70th materialised WITH query is not raised, though that of the 10th is](side_checks_after_the_64th_are_dropped.md) | A query with many materialised parts that can fail takes longer to plan. |
 | [While one lake does not answer, `/metrics` has no capture's lag](silent_lake_hides_every_captures_lag.md) | A scrape takes 3 s while a lake is silent. |
 | [`SKIP` counted a stray CR as a line, and loaded the header](skip_counts_a_stray_cr_and_loads_the_header.md) |  |
 | [A slow backup sets the time of the latest backup back](slow_backup_sets_the_last_backups_time_back.md) |  |
@@ -711,6 +690,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A few rare inputs were stored otherwise than in PostgreSQL](small_misreadings_of_loads.md) | An array that is sent as text is read once more. |
 | [Several rare spellings were misread or wrongly refused](small_misreadings_of_sql.md) |  |
 | [A snapshot that was taken in doubt found a table, and yet said that there was none](snapshot_in_doubt_contradicts_itself.md) |  |
+| [An `ORDER BY` sorts the members of a set in its own select list by value](sort_shuffles_the_members_of_a_select_lists_set.md) | One more window over the rows that have the lists. Earlier captures of such queries are in doubt. |
 | [A LIMIT in a subquery took the wrong rows of a sorted capture](sorted_capture_loses_its_order_in_a_subquery.md) | A `SELECT` that filters or joins a sorted capture now sorts its result, as one over a view does. |
 | [sources() gave both of two identical rows where a LIMIT was over a join or under an aggregate](sources_gives_both_twins_over_a_join.md) | For such a query, if there are twins, `sources()` sorts the traced table by all its columns, once for each time that it reads it. |
 | [sources() gave both of two identical rows under LIMIT 1](sources_gives_both_twins_under_a_limit.md) |  |
@@ -755,14 +735,18 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A sweep's input did not set a parameter of a capture in a question](swept_parameter_misses_a_question_in_from.md) | A sweep resolves each of its questions once more, before its first point. |
 | [After `40003` the system views said that a load had not happened, and it took effect later](system_views_do_not_tell_after_40003.md) | A new column. The view takes a heartbeat. |
 | [After `40003`, a transaction's writes to temporary tables were undone while its others took effect](temporary_half_of_a_commit_in_doubt.md) | The client has to connect again and make its temporary tables anew, even if the commit turns out to have failed. |
+| [Another session retypes a column under a temporary view, whose `a / b` then gives 0.5 for 0](temporary_view_changes_under_another_sessions_ddl.md) | None. The types are not stored. |
 | [A purge whose session was terminated gave an error that says that nothing was written](terminated_purge_hides_its_effect.md) |  |
 | [A prepared statement's `text` parameter took the new type of the column beside it](text_parameter_is_typed_afresh.md) |  |
 | [The text `whatif.fence` became NULL](text_that_spells_a_fences_mark_becomes_null.md) |  |
+| [After the upgrade, scenarios and defaults of 0.6 still change their function, and a body in a string gets 42725](texts_of_0_6_go_over_to_a_later_overload.md) | The upgrade commits each stored text twice, and binds those views and functions that have calls. |
 | [A `character` parameter, a `regclass` and a default were shown otherwise than in PostgreSQL](three_small_wrong_values.md) | A padded `character` that reaches those places through a choice or a subquery, or goes into a new table, gets `0A000`. |
+| [A scenario that changes nothing gives another median than the capture itself: 3.00 for 3](tie_of_equal_values_changes_with_the_way_it_is_answered.md) | One more key for each column of plain `numeric`, a float, an interval or `jsonb` that such an order has. Earlier captures stay trusted, and take the rule at their next refresh. |
 | [`20260301-10:30:00` was loaded as midnight](time_after_a_hyphen_is_dropped.md) |  |
 | [A time or an interval that was made a text on `pg_catalog` was misspelt](time_as_text_on_pg_catalog_is_misspelt.md) |  |
 | [`AT TIME ZONE` on `pg_catalog` gave the time in UTC](time_zone_on_pg_catalog_is_passed_over.md) | That refusal, also of a `timestamp` constant, which was answered rightly. With `'UTC'` the type stayed `timestamptz` until [a later fix](pg_catalog_keeps_some_of_datafusions_ways.md). |
 | [A `timestamp` on `pg_catalog` was shown as a `timestamptz`](timestamp_on_pg_catalog_gets_a_zone.md) | One more relation is derived when the listing changes. |
+| [jsonb_to_record gives rows though a field is bad: under a LIMIT, on the right of a left join, and in a recursion's step](to_record_is_unchecked_under_a_limit_or_in_a_step.md) | A check in a step runs the recursion once more. A step that groups, ranks or limits its last round, or reads an outer row, is still not searched. |
 | [`json_to_recordset` raises no error for a field that the query does not read](to_recordset_skips_values_that_fail.md) | The fields are converted once more, unless the answer converts them all and the call reads no other table. As all side checks do, it errs towards raising nothing where a `LIMIT` may stop the table that the call reads, and in the step of a recursion. |
 | [COPY … INFER loads a line that says Total and has the exact sum, with no error or notice, if a line such as Average follows](total_above_an_average_still_doubles_every_sum.md) | Under `INFER`, a file's first 1,048,576 rows are added up one by one. |
 | [A what-if's count or sum over no matching rows gave no row at all](total_over_no_rows_has_no_row.md) |  |
@@ -819,6 +803,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A change to a reloaded table gave a capture's baseline if it read a view of the old one](view_in_a_subquery_lifts_a_refusal.md) | One that changes the new table and itself reads the old is refused too. |
 | [A capture seems current after a column is renamed into a remade view's `NATURAL JOIN`](view_made_again_after_a_rename_keeps_a_schedule_on_the_old_join.md) | Listing a capture over views writes them out. Where that gives another text than it has, it is bound twice. |
 | [A view read other columns once its capture had been replaced](view_misreads_a_replaced_capture.md) | An optional field in a view's record. A view that an earlier version made lacks it until it is made again. |
+| [A view that makes JSON of a table's whole row keeps the columns and names of the day when it was made](view_of_a_whole_row_keeps_its_former_keys.md) | As there. |
 | [A view with a list of names over `answer()` shows another column after renames](view_of_answer_follows_names_through_a_rename.md) | Reading such a view looks up those tables once more. |
 | [A view of `answer()`, or of `what_if()` in rarer spellings, swaps columns once its capture is replaced](view_of_answer_or_dollar_quoted_what_if_still_swaps_columns.md) |  |
 | [A view of `what_if()` shows one column under another's name once its capture is replaced](view_of_what_if_swaps_columns_when_its_capture_is_replaced.md) |  |
@@ -830,6 +815,8 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A view's `INSERT` without a list filled other columns after a reload](views_insert_fills_other_columns.md) |  |
 | [A view's question gives the baseline after some reloads](views_question_misses_a_reload.md) | Such views have to be made again, or their captures refreshed. The checks go by the view's words, so a word that only looks like the column or the scenario counts too. A scenario that version 0.2 made does not record its tables, and is not checked; nor is one that only another scenario names. [One refusal is still needless](view_is_refused_for_a_table_that_its_scenario_leaves.md), and so is [another](view_is_refused_after_a_rename_and_back.md). [A dropped column lifts the second refusal.](drop_column_lifts_the_views_refusal.md) |
 | [After a reload, a swap of columns turns a view's question to the other column](views_question_turns_to_a_swapped_column.md) |  |
+| [A view's to_jsonb(p) lacks a column that is added later, and has a renamed one under its old key](views_whole_row_keeps_its_old_columns.md) | As there. |
+| [A view of `to_jsonb(t)` lacks a column that is added to t, and keeps a renamed column's old key](views_whole_row_misses_later_columns.md) | As in PostgreSQL, whoever may read such a view sees a column that is added to its table. A capture over the view gets it only by `REFRESH CAPTURE`. |
 | [A `VOLATILE` function misses the rows that its statement has changed](volatile_function_misses_its_statements_rows.md) | A function that reads the changed table must say `STABLE`, also where it would make no difference. |
 | [Under a filter on a figure, Waterfall lost the rows between a saved scenario's statements](waterfall_loses_filtered_rows_within_a_saved_scenario.md) |  |
 | [`what_if()` gave another answer beside a newer capture](what_if_function_changes_beside_a_newer_capture.md) |  |
@@ -850,6 +837,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [`width_bucket` differed from PostgreSQL 15 just below the upper bound](width_bucket_differs_near_the_upper_bound.md) | Such a value is now counted as beyond the range, which is PostgreSQL's answer and not the mathematical one. A capture that has stored the old bucket keeps it until it is refreshed. |
 | [A parameter without a type got it from a window's keys, and in PostgreSQL from the select list](window_settles_a_parameter_too_early.md) | Such a query, and a change with an untyped parameter that reads other tables, is bound twice. |
 | [The workbench answered or saved another scenario than the one on the screen](workbench_answers_other_than_it_shows.md) |  |
+| [The workbench lists another table's keys, misses padded keys, cuts arrays off, and loses or doubles uploaded rows](workbench_applies_other_values_than_were_meant.md) | One more query when a capture is opened. A join inside a view is still seen only if it has a foreign key. |
 | [Exports had unnamed columns and unmarked subtotals, or only 2,000 rows](workbench_exports_what_it_draws_from.md) | Such an export is a further request. |
 | [A workbench lever that was filtered on the empty text changed all rows](workbench_filter_on_empty_string.md) |  |
 | [With a filter on a figure, the workbench showed a rise for a price cut](workbench_filters_each_side_by_its_own_figure.md) | Such a filter adds a semi-join to each side, and two requests. |
@@ -897,6 +885,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [Sweeps that crowded each other out waited in a circle](crowded_sweeps_wait_for_each_other.md) | Such queries make more attempts that fail. On a machine that was overloaded too, six of the twelve sweeps then ended within a minute. The others [wait longer](crowded_query_goes_a_minute_without_a_reply.md). |
 | [On a lone node, one damaged manifest stops every `DROP` and every listing](damaged_manifest_blocks_every_drop.md) |  |
 | [One wrong count in a tiny Parquet file took the node past its memory](damaged_parquet_passes_memory_limit.md) |  |
+| [A Delta commit of 600 kB, with lists nested 300,000 deep where a number belongs, aborts the node that reads it](deep_json_in_a_delta_commit_aborts_the_node.md) | One more pass over each commit's bytes. |
 | [A Parquet file of 400 kB, whose column is nested 50,000 deep, aborts the node](deeply_nested_parquet_aborts_the_node.md) | One more request for each file of a Delta checkpoint. A file with a column that is nested deeper is refused whole. |
 | [Long defaults took a node past its memory limit at one query on `pg_catalog`](defaults_take_pg_catalog_past_memory_limit.md) | Those defaults are not shown whole. |
 | [A message of many empty results took a node far past its memory](empty_results_pass_memory_limit.md) |  |
@@ -968,9 +957,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [An analyst with no privilege makes everybody's calls of a function fail, by giving a capture in `public` the function's signature as its name](analysts_capture_hides_a_function.md) | A new table, view, capture or scenario of such a name gets `42939`. Those that exist stay. |
 | [An analyst's capture in `public` makes another user's bare table name fail](analysts_capture_makes_a_bare_name_fail.md) | To read an analyst's capture that has a table's name, write its schema. A name that only several analysts' captures have still gets `42P09`. |
 | [While the table of a function's body is absent, an analyst's capture of that name decides what a view shows](analysts_capture_stands_in_for_a_functions_table.md) | 0.6 did not record a function's captures. One of its functions whose body is a string, and reads the capture of an analyst who is not its owner, has to be made again. |
+| [An analyst's capture still decides what an administrator's scenario gives, unless the absent name was that of a table when it was stored](analysts_capture_stands_in_for_a_scenarios_view.md) | As there. |
 | [One analyst's captures filled the disks, whatever her quota](analysts_captures_fill_the_disk.md) | `53400` past that share. Each capture of an analyst's lists the names and asks the nodes for their room, twice. |
 | [An analyst's `DROP` could hold up every writer](analysts_commit_reserves_all_names.md) | Beside a steady stream of writes, such a `DROP` of an analyst's can fail with `40001`. |
 | [An analyst could turn others' statements away from a table with a long name](analysts_long_name_turns_anothers_statement.md) | A view that an earlier version stored with such an alias, of over 63 bytes, has to be made again, and so has such a capture before it is refreshed. A capture that already has a whole long name or column keeps it until it is dropped. |
+| [While an administrator's scenario is absent, any analyst's scenario of that name decides what the administrator's function, view and scenario give](analysts_scenario_stands_in_under_a_function.md) | A scenario that is stacked on another analyst's, which did not exist yet or has changed hands by a drop, needs `REFRESH SCENARIO`. A view with questions is parsed twice more at each reading. |
 | [An analyst's scenario decided what an administrator's statement read](analysts_scenario_takes_a_missing_schemas_place.md) | Another analyst's scenario has to be chosen by `SET scenario`, or written as the schema. An analyst can make such a statement fail until the scenario is dropped or the path mended. |
 | [Under `SET ROLE`, a session could change its user's password](assumed_role_changes_the_users_password.md) |  |
 | [The audit log had only successes for writes whose implicit commit had failed](audit_hides_a_failed_commit.md) | One more line in the log for each such commit. |
@@ -1007,6 +998,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A grant option can be given back to its grantor](grant_option_goes_back_to_its_grantor.md) |  |
 | [A grantee reads any one salary, if the capture pairs rows by `NOT (t.id - s.id)::boolean`](grantee_picks_a_hidden_row_by_a_cast_to_boolean.md) |  |
 | [A grantee reads any one salary, if the capture looks it up with `->>` in a `jsonb_object_agg` of the hidden table](grantee_picks_a_hidden_row_by_a_lookup.md) | Under `ALL`, a grantee can no longer set a column that meets a hidden table's in a function such as `greatest`. A line that names the column allows it. |
+| [A grantee reads any one salary, if the capture pairs rows by an order (nearest, or as of), by a rank made of count(*), or by a test above an aggregate or a union](grantee_still_picks_a_hidden_row_by_an_order_or_a_count.md) | Under `ALL`, a grantee can no longer set a price if the capture has `HAVING` or `ORDER BY … LIMIT` on a sum of that price times a hidden quantity, or `round(minutes * rate, 2) * discount`. A line that names the column allows it. An average of a product, which was refused, is now allowed. |
 | [A held cursor on a `COMPARE` or a `SWEEP` keeps the purged rows of every table on the disks](held_cursor_keeps_every_purged_file.md) | Those rows must fit the memory for results, and their errors come at `DECLARE`. |
 | [A held cursor keeps purged rows on the disk that its own transaction had deleted before it](held_cursor_keeps_purged_rows_that_it_never_saw.md) | Such a `DECLARE` writes lists. A cursor that reads only earlier files now needs a manifest too. |
 | [A grantee may set an id that is compared with its minimum without `=`](id_compared_without_an_equals_sign_singles_out_a_customer.md) |  |
@@ -1206,6 +1198,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A scenario waits over 4 s for a silent node, behind the making of its baseline](scenario_waits_behind_a_baseline_for_a_silent_node.md) | A shard whose holder lags may be computed twice. |
 | [A scenario on a capture that was being changed waited up to 4.4 s when the catalog's leader was lost](scenario_waits_for_the_catalogs_new_leader.md) | One call to each voter for each 0.4 s that a transaction takes, up to five. While no leader answers, up to 40 in a search, which large clusters spread over more time. |
 | [A declared scenario with a subquery waited 8 s for two silent nodes](scenario_with_subquery_waits_for_a_silent_node.md) | A rerun's lagging shards are now hedged too, and on a very busy cluster its shuffle can be begun again up to three times. |
+| [A capture with REFRESH EVERY '1 second' stays stale for good once a table that a foreign key joins to its own is written](schedule_ignores_a_table_that_a_foreign_key_pins.md) |  |
 | [A schedule stops if its node steps aside during a refresh, and its table keeps being written](schedule_stops_behind_a_limping_nodes_refresh.md) | A statement that writes to a scheduled capture through a limping node may have to start again. |
 | [Each scrape of `/metrics` made every node list its segments](scrapes_make_every_node_list_its_segments.md) | Three metrics may be 5 s old. One new request, without which a node asks as before. |
 | [A few seconds of S3's status 500 fail a load](seconds_of_s3_errors_fail_a_load.md) | A store that answers 500 for good keeps a statement for three minutes. |
@@ -1280,6 +1273,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A bucket in a second region cannot be used](bucket_in_a_second_region_cannot_be_used.md) | One refused request for each such bucket and node. |
 | [A bucket with Object Lock takes no backup](bucket_with_object_lock_takes_no_backup.md) | A `PUT` that gets 400 for another reason is sent twice. |
 | [On a node with little memory, a lone statement could be refused for what caches held](caches_do_not_give_way.md) |  |
+| [With `search_path = a, b` and no USAGE on b, fee(1) gets 42501 for b.fee(integer)](call_is_refused_for_a_schema_that_its_user_cannot_use.md) | The schemas' entries are read only for a statement in which some name has a choice of schemas. |
 | [A user who may call fee(integer) gets 42501, since she may not call fee(text)](call_needs_rights_on_other_overloads.md) | An overload that is allowed and not called still counts as used, so revoking it ends a statement that is running. |
 | [A capture's plan doubled with each `coalesce`](capture_doubles_with_each_coalesce.md) | Past that size its operands are kept in the terms' keys. |
 | [CREATE CAPTURE failed on a NaN in a row that the query's WHERE drops](capture_fails_on_a_row_that_its_query_drops.md) | A plan that fails so for good is tried once more before its error is given. |
@@ -1347,10 +1341,12 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A held cursor over its own transaction's rows gets `WI002` once they are deleted](held_cursor_loses_its_own_transactions_rows.md) | One more small file and one more key in the commit for each such cursor. If that file cannot be staged, the commit fails. A dropped temporary table counts against its user's quota until the cursor is closed. |
 | [A folder's table is refused for a column that it does not have](hidden_column_of_two_types_stops_a_folder_table.md) |  |
 | [A hidden column of two types stops a table if a folder's name has it too](hidden_column_of_two_types_stops_a_table_if_a_folder_has_it.md) |  |
+| [CREATE CAPTURE over a.fee(integer) fails because of b.fee(integer), which comes later in the path and is never called. 0.6 makes the capture](hidden_function_of_a_later_schema_stops_a_capture.md) | A capture with several calls or overloads is bound once more. If a retyped column makes such an overload the better one, `PURGE` asks for `REFRESH CAPTURE`. |
 | [An Iceberg table of format 1 cannot be read once a partition field has been dropped](iceberg_is_refused_after_a_partition_field_is_dropped.md) | The metadata's JSON is passed over once more. |
 | [An Iceberg table that is partitioned by a column such as "région" cannot be read](iceberg_is_refused_for_a_partition_with_an_accent.md) |  |
 | [Once PyIceberg had added a column with a default, no column could be read](iceberg_is_unreadable_after_a_column_with_a_default.md) |  |
 | [An Iceberg table that is partitioned by a `uuid` column cannot be read](iceberg_partitioned_by_a_uuid_is_refused.md) |  |
+| [After an Iceberg table is moved to another folder, a node that has read it goes on reading the old files, and fails for good once they are deleted](iceberg_table_that_was_moved_is_read_at_its_old_paths.md) | [As for its twin](iceberg_answers_by_metadata_that_was_given_up.md). |
 | [Grouping sets with `k + 2` beside `k + 02` or `k + 2::integer` were refused](idle_cast_makes_a_twin_key.md) |  |
 | [`INFER` refuses a NaN or an infinity if another file has the column as integers](infer_refuses_a_nan_beside_a_file_of_integers.md) | An external table has a `numeric` there, since later files may have larger integers, and fails on a NaN. It was refused altogether before. |
 | [`INFER` refuses a NaN beside a file of `bigint`s whose range is unknown](infer_refuses_a_nan_beside_a_file_of_no_integers.md) | `INFER` reads the `bigint` columns of a file without statistics twice. |
@@ -1374,6 +1370,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [`CREATE TABLE (LIKE …)` was not refused by name](like_is_taken_for_a_column.md) | A new table's column that is called `like` has to be quoted, as in PostgreSQL. |
 | [`LIKE` fails on a pattern's last backslash, though no text gets so far](like_refuses_a_last_backslash_that_nothing_reaches.md) | None. Such a pattern has no kernel, as before. |
 | [A `LIMIT` after a deep `OFFSET` runs out of memory](limit_after_a_deep_offset_runs_out_of_memory.md) | A sort can take 15/32 of a node's memory while it spills, and not 10/32. |
+| [A LIMIT over an endless recursion joined to unnest gets 53400](limit_no_longer_stops_a_recursion_beside_a_list.md) | That window holds a count for each different row, and cannot spill. A list that is joined to a further table under a client's `LIMIT` is still sorted whole. |
 | [A large `LIMIT` over a `UNION ALL` runs out of memory](limit_over_a_large_union_runs_out_of_memory.md) | None for what fitted. |
 | [Of two `REFRESH CAPTURE`s that overlap, one gets `40001` and is not tried again](lone_refresh_is_not_retried_after_a_conflict.md) | The work is done again, and the lost attempt is listed as failed. |
 | [An expression over texts of more than 16 kB a row got `53200`, though its result was short](long_intermediate_texts_are_refused.md) |  |
@@ -1399,6 +1396,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A subquery was run though an earlier one-time test had failed](one_time_test_overtakes_its_guard.md) | Over no rows such a test raises no error, as in 0.2.1. That is part of `inner_one_time_test_raises_no_error`. |
 | [A Delta table with a column of a user-defined type cannot be read](one_unknown_type_makes_a_lake_table_unreadable.md) |  |
 | [`ONLY (t AS x)` was accepted, and a table named `only` took no list of columns](only_takes_an_alias_in_its_parentheses.md) | An error about such a table points at the parenthesis before it. |
+| [array_agg beside a series gets 22P02 for a subquery's cast that a CASE guards](order_of_runs_computes_a_guarded_value.md) | Such a column is computed three times where the order of runs shows. |
 | [Ordinary CSV files were refused, and their errors named no cause](ordinary_csv_files_are_refused.md) |  |
 | [A capture that version 0.2.1 made with gates was doubted, since gates are now put elsewhere](other_gates_put_a_capture_in_doubt.md) |  |
 | [Of two replacements of a new name that overlap, the later breaks the views over the earlier](overlapping_replace_cuts_a_view_off_its_capture.md) |  |
@@ -1414,6 +1412,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A prepared statement gets a protocol violation after its table has gained or lost a column](prepared_statement_breaks_the_protocol_after_ddl.md) |  |
 | [After a role is granted, an open connection is still refused the description of the role's view](prepared_statement_is_refused_a_view_after_its_role_is_granted.md) | One look-up of the user for each description, usually without I/O. |
 | [`has_table_privilege('public', …)` got `42704`](privilege_functions_do_not_know_public.md) |  |
+| [A scenario that halves the price of calls during a promotion is refused if it has five million calls, and its dates come from a table of one row](promotion_from_a_table_of_one_row_is_refused.md) | A row with several partners now takes the least partner, as under equal keys, and no longer the least new values. The old way, and so the refusal, remains for over 1,000 candidates, for several under a condition that can fail, and for a subquery that gives a value. |
 | [psql's `\password` always failed](psql_password_is_refused.md) |  |
 | [`PURGE` still stops at a dropped column that only a `*` took, after an earlier change of columns](purge_still_stops_at_a_column_that_only_a_star_took.md) |  |
 | [A capture over a view that `DROP COLUMN … CASCADE` has spared cannot be purged](purge_stops_at_a_view_that_cascade_spares.md) |  |
@@ -1446,6 +1445,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A pattern on S3 is refused if another key under its folder has two slashes in a row](s3_key_with_two_slashes_fails_a_pattern.md) |  |
 | [With only a named scenario in the search path, no capture was found](scenario_alone_in_search_path_finds_nothing.md) |  |
 | [A declared scenario whose subquery counts a captured table's rows was refused once that table was dropped](scenario_cannot_count_a_dropped_table.md) | One more stored column for each folded table of variables. Where the counts are needed, the time grows with the dropped table's rows: 0.25 s for 12 million. Under `count_changes = on` that is so for every scenario, which was before answered at once, with a notice that its rows could not be counted. |
+| [A named scenario with fee(n) gets 42883 "fee(numeric) does not exist" once n becomes a numeric, though that function exists. 0.6 answers](scenario_fails_once_its_column_is_widened_to_another_overload.md) | Such a call is written out with several definitions, as in 0.6. |
 | [A schedule stopped once a view with a harmless `*` was made again over a new column](schedule_stops_at_a_view_made_again_with_a_harmless_star.md) | Listing such a capture binds it twice. The schedule still stops if a table was also renamed, or a column dropped, since the last refresh. |
 | [A second change of a table's columns stops the `PURGE` of a capture over its view](second_change_of_columns_stops_a_purge_over_a_view.md) | A capture's entry has its views' texts once more. |
 | [A join without rows failed on an unread column of the second of two materialised queries](second_unread_query_fails_beside_an_empty_join.md) | Otherwise the unread columns of the second query raise no error, as in version 0.2.2. |
@@ -1471,9 +1471,11 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A capture's statement failed on today's rows if a later one had a question](statement_before_a_question_fails_on_todays_rows.md) |  |
 | [A capture's statement is refused before a question, once its column or table has changed](statement_before_a_question_still_meets_todays_table.md) | `SHAPLEY` as such a question still binds them itself, since each subset has others before them. |
 | [A statement of just 2 MiB was refused as longer](statement_of_just_2_mib_is_refused.md) |  |
+| [A statement's question does not know a column by its captured name](statements_question_does_not_know_a_columns_former_name.md) | As in a plain subquery, a bare former name that another table beside it has too is now ambiguous. |
 | [A statement's large question was held once for each capture](statements_question_is_held_once_for_each_capture.md) | Such a question is asked again wherever it is needed again. |
 | [A named scenario's `INSERT … SELECT *` failed after any change to its table](stored_insert_with_a_star_fails_after_an_alter.md) |  |
 | [A view, capture or scenario that version 0.2 stored failed if its text was now refused](stored_text_of_0_2_is_refused.md) | Each text that is not marked is tokenised once more on each node. `whatif.captures` shows the new spelling. |
+| [A scenario gets 23503 for a key that exists today and in the asked capture, if any subquery reads an older capture of the parent](subquery_over_an_older_capture_loses_the_parents_key.md) |  |
 | [The ALLOW line that a rerun suggested did not parse](suggested_allow_line_does_not_work.md) |  |
 | [The line that was suggested for a parameter outside its domain got 42710 from ALTER CAPTURE](suggested_parameter_line_is_refused.md) |  |
 | [A sum with 200 operators was refused for having more than 200](sum_with_200_operators_is_too_complex.md) |  |
@@ -1493,6 +1495,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [`statement_timeout` counted the client's time between two fetches](timeout_runs_while_a_portal_rests.md) |  |
 | [`unreachable_timeout` was ignored if it was set in the course of a transaction](timeout_set_in_a_transaction_is_ignored.md) |  |
 | [A time that ends in a zone's abbreviation gets `22007`, and PostgreSQL loads it](timestamp_with_a_zones_abbreviation_is_called_invalid.md) | As in PostgreSQL, `IST` is Israel's time and `CST` is Chicago's. |
+| [trace() fails on rows that WHERE keeps away from a series or jsonb_array_elements](trace_fails_on_a_guarded_list.md) | Such a trace is tried five times. The row is counted as dropped by the join to the list, which it meets before `WHERE`. |
 | [`trace()` fails if its condition reads a value that a filter guards](trace_fails_on_a_value_that_a_filter_guards.md) |  |
 | [Two broken checkpoints stop a Delta table](two_broken_checkpoints_stop_a_delta_table.md) | A log that cannot be read for another reason is tried up to nine times. |
 | [`tstzrange '[…)'` is a syntax error](typed_literal_of_a_range_is_a_syntax_error.md) | None. With a schema before the type, it still has to be written as a cast. |
@@ -1505,6 +1508,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [An import, export or backup folder that could not be read gave `42501`](unreadable_folder_is_called_forbidden.md) |  |
 | [An unused `WITH` query failed on a constant under `EXISTS`](unused_with_fails_in_exists.md) |  |
 | [Updating a temporary table again and again uses up its user's quota](updated_temporary_table_fills_its_quota.md) | A transaction that writes to a temporary table usually takes two more round trips to the catalog. A replaced file counts for as long as one of the same write is in use. |
+| [A function of 0.6 with `FROM customer WHERE id = customer` fails after the upgrade](upgrade_breaks_a_function_whose_parameter_has_its_tables_name.md) | `CREATE CAPTURE` takes two forms that PostgreSQL refuses, since nothing in a capture's text tells its age. A script that makes such a function or view again still has to be changed. |
 | [The upgrade from 0.4 refuses a sound `COMPARE BY` beside an unrelated list of names](upgrade_refuses_a_compare_by_beside_a_values_list.md) |  |
 | [After the upgrade, a scheduled capture stayed in doubt while its tables were quiet](upgrade_shuts_out_the_readers_of_a_scheduled_capture.md) | Each such capture is made afresh just after the upgrade. |
 | [An accepted capture got `WI001` once its lake had let a file go](upgrade_silences_a_capture_whose_lake_has_moved_on.md) |  |
@@ -1521,6 +1525,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 | [A view that takes the columns of `what_if()` by name is refused once they move](view_that_names_what_ifs_columns_is_refused_once_they_move.md) |  |
 | [A view with a column called `scenario` was refused after a reload](view_with_the_word_scenario_is_refused.md) | None. [It still does not look into the scenario](view_is_refused_for_a_table_that_its_scenario_leaves.md). |
 | [`what_if()` refused to set a parameter of a capture that its statements read](what_if_refuses_a_parameter_of_a_capture_that_it_reads.md) |  |
+| [WHY NOT gets 22P02 for a cast in a lateral subquery that WHERE guards, though the capture answers](why_not_fails_on_a_guarded_cast_in_a_lateral_subquery.md) | Such a question is searched twice. |
 | [WHY NOT gave 53400 where only one of many operators could affect the row](why_not_gives_up_on_a_question_that_can_fail.md) |  |
 | [Where a filter guards a cast, WHY NOT does not tell that a customer is missing because she has no usage](why_not_hides_a_missing_partner_behind_a_guarded_cast.md) | Up to eight narrow queries for such a `no_source`. |
 | [With WHY NOT in ALLOW, a query that runs could not be captured](why_not_makes_the_capture_fail.md) | Such a capture needs its pinned versions for `WHY NOT`. |
@@ -1537,13 +1542,20 @@ Each has a page: how it showed, its cause, its fix and its test. 1339 are mended
 
 | Bug | What the fix costs |
 |---|---|
+| [After a loss, the lost node's shards are led by nodes that lack them, and answered without circuits](a_lost_nodes_work_goes_to_nodes_without_its_data.md) | None. As many copies move as before. |
 | [A scenario that waits for its level waits over 4 s for a silent node](awaited_level_waits_for_a_silent_node.md) |  |
+| [A circuit is ten times slower than a scan when most of an outer join's partners go](circuit_is_slower_than_a_scan_when_most_partners_go.md) | None is known. |
 | [Circuits that do not all fit are built again and again, and refreshes wait](circuits_that_do_not_fit_starve_refreshes.md) |  |
 | [The first WHY NOT about one account cost seven reruns](first_why_not_costs_ten_reruns.md) | Up to four scans of two columns, in a first question that would otherwise have run the whole query. |
 | [A query with very many subqueries that can fail ran for a long time on a few rows](gated_plan_of_many_subqueries_is_slow.md) |  |
 | [A query with nested subqueries that could fail never ended](gates_of_nested_subqueries_multiply.md) | Such a subquery may fail though no row asks for it. |
+| [One note of 2 MB among 300,000 short ones makes a Parquet file, as pyarrow writes it by default, many times slower to query and to load](one_long_text_makes_a_parquet_file_crawl.md) | Such a column's pages are decompressed twice. |
 | [A percentile of a large group is found on one node](percentile_of_a_large_group_is_on_one_node.md) |  |
+| [Calls are rated by their longest prefix](repricing_one_prefix_costs_more_than_the_rerun.md) | About 30 bytes for each pair, and 5 for each row of the series. Without a circuit the scan still takes three times the rerun, since its side check joins everything again. |
 | [Loads from S3 fetched too much, and gave up within seconds](s3_loads_waste_requests_and_give_up_early.md) |  |
+| [If a capture of invoices has their lines as JSON, the sum of its totals under a price cut takes 14 to 20 times its rerun](scenario_builds_json_that_nobody_reads.md) | A further circuit, and a scan for the first such `SELECT`. A capture whose `ORDER BY` is not of groups still computes all its columns, to break ties. |
+| [A declared scenario that changes 300 of 500 rates, a statement each, takes 10 ms](scenario_of_many_statements_crawls_under_a_check.md) | A scenario that does break a constraint takes a pass for each halving. Statements are still checked apart if they set a unique key, compute a foreign key, or take turns with other kinds of statement under one. |
+| [A small result that was thought large is gathered one shard at a time, so a rerun with percentiles does not end on 200 machines](waves_stay_as_small_as_they_were_guessed.md) | One wave may be computed twice, where late shards have far more rows than early ones. |
 | [Writes wait a second or two when a voter stops cleanly](writes_wait_for_a_stopped_voter.md) | A voter's node takes 2 to 3 s to stop, where another takes 1.2. |
 
 ## Mended: faults of the checks
