@@ -69,6 +69,9 @@ pub struct Wording {
     pub(crate) notes: Notes,
 }
 
+/// See [`Notes::sorted_runs`].
+type TiesOfRuns = (Vec<usize>, Vec<String>);
+
 /// What binding a query has shown about the places in its text, each by its position.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Notes {
@@ -93,7 +96,7 @@ pub(crate) struct Notes {
     pub tie_breakers: Vec<TieBreakers>,
     /// Each `SELECT` whose `ORDER BY` leaves the members of runs in their order. Its ties go by the output columns at these places, and then
     /// by the columns that number its items' rows.
-    pub sorted_runs: Vec<(u32, (Vec<usize>, Vec<String>))>,
+    pub sorted_runs: Vec<(u32, TiesOfRuns)>,
     /// Whether some of the `sorted_rounds` may differ from our order.
     pub has_other_rounds: bool,
     /// Each query of an `ARRAY(…)` that has no order, with whether its members are sorted by their texts.

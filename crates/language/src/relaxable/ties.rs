@@ -82,7 +82,7 @@ impl<'a> Editor<'a> {
                     unreachable!("it is a subquery")
                 };
                 std::mem::swap(subquery, query);
-                **query = sorted.into();
+                **query = sorted;
             }
             Some(false) => self.break_ties(query, 1),
             None => {}

@@ -26,6 +26,7 @@ const USES_A_COPY_MIN: f32 = 2.0;
 #[derive(Default)]
 pub struct Sources<'a>(Vec<(Column, Source<'a>)>);
 
+#[expect(clippy::large_enum_variant, reason = "a kernel has a few, and most are stored")]
 enum Source<'a> {
     Codes(&'a Codes, Grain, Cursor),
     /// With whether all of the last tile's rows were.
