@@ -25,6 +25,7 @@ Beside the holder that is 20 times slower, 1 to 9% of the programs are refused. 
 That table is of format 4. With format 5 the same seeds draw other cases, [probably by their files' hashes](read_passes_two_seconds_beside_a_crash_loop_and_a_stalled_disk.md), and seven of them miss other bounds. The tests name today's misses; no bound or seed has changed.
 After the loss, seed 5 now keeps all its bounds and seed 1 one more, while seeds 3 and 4 miss two more each. Beside the slow holders, seed 4 misses one more, and seeds 3 and 5 another one each. That makes 28 excused misses for 26, so **these tests hold less than they did.**
 The worst waits are now 2.98 s for a person beside the slowest holder (seed 4), and 81% of programs in time beside the other (seed 5).
+Since [a loss leaves the work with nodes that have its data](../after-a-loss.md), seed 3 keeps all its bounds after the loss, and seed 2 one more.
 
 **Cause.** Not isolated. [The journal](../lagging-holders.md#left) has suspects. That a loss passes for a burst at first is not all of it, since the long waits also come later.
 

@@ -181,8 +181,8 @@ test_seeds! {
     after_the_loss_of_a_rack_programs_are_refused_before_people_and_nobody_waits_long:
     seed_0 = 0 misses "[people, programs, later people, later programs]",
     seed_1 = 1 misses "[programs, later programs]",
-    seed_2 = 2 misses "[people, programs, later people, later programs]",
-    seed_3 = 3 misses "[people, programs, later people, later programs]",
+    seed_2 = 2 misses "[people, programs, later programs]",
+    seed_3 = 3,
     seed_4 = 4 misses "[people, programs, later people, later programs]",
     seed_5 = 5,
 }
