@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1399 are mended, 106 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1400 are mended, 105 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -65,10 +65,9 @@ Each has a page: how it showed, its cause, its fix and its test. 1399 are mended
 | [A folder's column is refused once its widest file has gone](expired_file_changes_a_folder_columns_type.md) | refused |
 | [One day's file in which every list is empty makes a whole external table unreadable, and its capture cannot be refreshed](file_of_empty_lists_stops_a_folder.md) | refused |
 | [A Parquet folder's column of bytes is not left out, but taken for text](folders_column_of_bytes_is_taken_for_text.md) | refused |
-| [After a column is dropped or renamed, a scenario's subquery silently takes the outer row's value for it, and the scenario deletes every row](former_name_in_a_subquery_goes_to_the_outer_row.md) | refused |
+| [A scenario's subquery is refused a dropped column behind a `*`. It took the outer row's, and deleted every row](former_name_in_a_subquery_goes_to_the_outer_row.md) | refused |
 | [Under overload the gate refuses a quote for one customer, which reads 23 terms in a millisecond](gate_refuses_a_quote_for_one_customer.md) | refused |
 | [A grantee is refused a declared statement on a table that the query does not read](grantee_is_refused_a_declared_statement_on_an_unread_table.md) | refused |
-| [Under ALL, a grantee can no longer change a rate in sum(pay * rate), once the capture's result has an ordinary ORDER BY](grantee_is_refused_a_rate_once_the_report_is_sorted.md) | refused |
 | [A `HAVING` on a computed key fails on a row that a subquery in `WHERE` drops](having_on_a_numeric_key_fails_on_rows_that_where_drops.md) | refused |
 | [An Iceberg table of format 3 cannot be read while it keeps any snapshot from its days in format 1: 22P04, as if its metadata were damaged](iceberg_upgraded_from_format_1_to_3_is_unreadable.md) | refused |
 | [An idle cluster refuses most of a dashboard's 30 quick queries with 53000, "retry after 40000 ms", long after one slow query with the same words has ended](idle_cluster_refuses_quick_statements_after_a_long_one_of_their_shape.md) | refused |
@@ -1332,6 +1331,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1399 are mended
 | [A `GRANT` is refused whole if its sender may pass on only a part](grant_is_refused_whole_for_one_privilege.md) |  |
 | [A user without the table is refused `SET fee = fee * factor` if the factor is joined by a range of a `BY` column](grantee_cannot_scale_a_value_by_bands.md) | None. Overlapping bands with different factors are still refused, since the choice among them goes by the hidden value. |
 | [Under `ALLOW (ALL)`, a grantee may not set a whole amount that a `*` hands to a window without an order](grantee_cannot_scale_an_amount_that_only_a_star_hands_to_a_window.md) | A capture that is granted without its tables needs a line for each change. |
+| [Under ALL, a grantee can no longer change a rate in sum(pay * rate), once the capture's result has an ordinary ORDER BY](grantee_is_refused_a_rate_once_the_report_is_sorted.md) |  |
 | [Whoever holds a grant option is refused `GRANT ALL` and `REVOKE ALL`](grantor_cannot_say_all.md) |  |
 | [`GROUP BY` a primary key gets `42803` for the table's other columns](group_by_a_primary_key_is_called_an_error.md) | The query is still refused. |
 | [Under `ALLOW (ALL)`, a grantee may not scale a `numeric` that both ranks and groups rows](grouping_by_a_numeric_price_takes_it_from_a_grantee.md) |  |

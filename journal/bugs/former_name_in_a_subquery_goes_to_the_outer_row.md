@@ -1,4 +1,4 @@
-# After a column is dropped or renamed, a scenario's subquery silently takes the outer row's value for it, and the scenario deletes every row
+# A scenario's subquery is refused a dropped column behind a `*`. It took the outer row's, and deleted every row
 
 State: open
 Class: refused
@@ -12,6 +12,7 @@ before b54fca19 answers the first four rightly, and refuses the last. Control: t
 the former names of the columns that it shows (select.rs, `former_names::of_value`), and so no dropped one. A recursion and the ORDER BY of a set operation make
 outputs without `former_names`. `Scope::call_by_former_name` removes the column's name of today.
 
-**Fix.** None yet.
+**Fix.** In part, so that no answer is wrong. A sorted union and a recursion hand former names on. A former name that is found only further out gets `42702` if another scan has it too,
+and so does today's name behind `USING (former)`. A dropped column behind a `*`, which 0.6 answered, is thus refused: the `*` would have to hand it on unseen.
 
 **Test.** `bugs/open/refused/former_name_in_a_subquery_goes_to_the_outer_row.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # Under ALL, a grantee can no longer change a rate in sum(pay * rate), once the capture's result has an ordinary ORDER BY
 
-State: open
+State: mended
 Class: refused
 Found by: a tester of the fixes of binding (a model)
 
@@ -10,6 +10,8 @@ without LIMIT. The program before 20333eeb answers all of them. Control: the sam
 **Cause.** probably `Search::sort_by` (crates/capture/src/exposure/keys.rs), which takes the capture's own tie-breakers for sort keys, while `shown_order` does
 not match a capture's plan. Only keys after all those of a plain GROUP BY are passed over.
 
-**Fix.** None yet.
+**Fix.** A sort's keys are computed from the result's columns, and so were not found among them. Whatever is computed from those alone now counts as shown.
 
-**Test.** `bugs/open/refused/grantee_is_refused_a_rate_once_the_report_is_sorted.py`, which is expected to fail.
+**Test.** `bugs/mended/grantee_is_refused_a_rate_once_the_report_is_sorted.py`.
+
+**Cost.** None.

@@ -181,7 +181,10 @@ impl Binder<'_> {
                 let mut members = match self.array(array, value.ty().unwrap_or(Type::Text))? {
                     Listed::Members(members) => Some(members),
                     Listed::Null => None,
-                    Listed::Computed(array) => {
+                    Listed::Computed(members) => {
+                        let is_trimmed = value.ty().is_some_and(Type::is_character)
+                            && self.text_type_within(members.ty(), array) == TextType::Varchar;
+                        let array = if is_trimmed { members.cast(array_of(Type::BPCHAR)?)? } else { members };
                         let member = array.ty().innermost().undeclared();
                         let value = beside(self.with_text_type(value, written), &Expr::null(member).into())?;
                         let value = self.typing.typed(value, member)?;
