@@ -142,3 +142,48 @@ The rest is the median of so many requests through psycopg, to one fresh node. H
 
 Nothing was profiled. Both large loads lost about 0.7 s, and share the [search for totals](strays-and-totals.md), which goes row by row on one thread through a file's first 1,048,576 rows. It has since stopped copying each word to compare it, and that was not timed.
 `array_agg` pays for [keeping its list's order](runs-of-rows.md). A grantee's scenario was slower in each pair of runs, by 1 to 24%, though the ranges overlap.
+
+## The hour's dearest shapes in 0.7
+
+1d65fed1 took 7 to 26% less processor time than 0.6 (9719a4f3) for each of six shapes, in each pair of runs. **Both aims are missed:** a program takes 4.6 ms against 1 at a holder, and the three dearest shapes 170 to 195 ms against 60.
+An everyday scenario's wait and the survey's gains show no clear change.
+
+**Set-up.** Release builds ran in turn on a virtual machine of 32 cores, three times each. It is an AMD EPYC without AVX-512, so its times do not compare with those taken on other processors.
+**The third pair was disturbed:** the cores waited 212 and 329 s for their host, and at most 0.12 s in the other runs. That nearly doubled both commits' times, so the shapes' ranges overlap, and only the pairs compare.
+
+One node had two cores (`taskset`), four shards, 6,300 MiB, and the thirteen captures of `scale/hour` over 15 million calls. Each commit filled its own once. Each run restarted it and asked the shapes for 45 s to warm it.
+Then the six took turns, 21 times with fresh values, and a figure is the median of the process's processor time. Circuits answered every one. These answers were not checked.
+A program is `invoices.every_bill`. The node is its coordinator too, so the figure is more than a holder's part alone. The last two rows come from one psycopg connection that asks without a pause.
+
+| ms | 0.6 | 1d65fed1 | New / old, by pair |
+|---|---|---|---|
+| A program | 5.8, 5.5, 10.5 | 4.4, 4.6, 7.8 | 0.76, 0.84, 0.74 |
+| `itemised.cut_prices` | 54.1, 54.8, 98.0 | 41.5, 41.0, 74.2 | 0.77, 0.75, 0.76 |
+| `revenue.everything` | 50.3, 49.0, 97.5 | 41.6, 41.4, 77.1 | 0.83, 0.84, 0.79 |
+| `cap_every_call` | 185, 189, 321 | 173, 173, 296 | 0.93, 0.91, 0.92 |
+| `reprice_every_plan` | 223, 226, 397 | 194, 195, 366 | 0.87, 0.86, 0.92 |
+| `one_kind_is_free` | 194, 195, 341 | 170, 167, 289 | 0.88, 0.86, 0.85 |
+| 500 programs in a row, the mean processor time | 5.72, 5.71, 9.15 | 3.86, 3.71, 7.13 | 0.67, 0.65, 0.78 |
+| 2,000 everyday scenarios of eight shapes, the median wait | 1.01, 1.04, 2.38 | 1.03, 1.03, 2.15 | 1.02, 0.99, 0.90 |
+
+The survey ran on 28 other cores, with 2 million rows and the new seed 7813. In the first two pairs it ended while the node was warming; in the third it ran beside the node's timings.
+Each capture has a node on one core, and a figure is the gain over a rerun in DuckDB on one thread. **None of the 102 scenarios was slower than its rerun in any run,** and each one's last answer was checked and right.
+
+| | 0.6 | 1d65fed1 |
+|---|---|---|
+| All, median | 34.6, 37.5, 36.6 | 37.9, 40.2, 37.1 |
+| All, slowest tenth | 8.4, 7.9, 7.6 | 7.7, 8.2, 9.7 |
+| All, the least | 4.0, 3.4, 3.3 | 3.4, 3.4, 2.9 |
+| Larkspur, median (18) | 55.0, 54.1, 52.6 | 52.7, 50.6, 60.7 |
+| … slowest tenth | 7.8, 7.9, 7.4 | 9.4, 10.9, 13.7 |
+| tariffs, median (25) | 24.8, 26.2, 25.1 | 24.2, 23.2, 28.7 |
+| … slowest tenth | 6.8, 6.0, 4.0 | 4.3, 6.5, 6.4 |
+| cliffs, median (24) | 47.1, 44.3, 49.4 | 43.4, 48.5, 42.3 |
+| … slowest tenth | 11.6, 10.2, 15.0 | 10.4, 12.1, 9.7 |
+| slopes, median (21) | 32.0, 35.8, 31.1 | 29.4, 31.3, 33.7 |
+| … slowest tenth | 9.0, 11.2, 9.2 | 9.2, 9.0, 10.5 |
+| platform, median (14) | 24.9, 23.4, 30.7 | 24.6, 28.4, 25.8 |
+| … slowest tenth | 7.3, 7.8, 7.6 | 6.3, 7.6, 9.8 |
+
+The ranges are apart only for Larkspur's slowest tenth, which is higher. In the two quiet pairs, the medians of Larkspur, tariffs and slopes are 2 to 13% lower.
+Nothing was profiled. `make speed`, the survey at 15 million rows, b17ffdd and clusters were not measured.
