@@ -62,3 +62,6 @@ Each was seen once or read in the code, by a model. Most ran on an unoptimised p
 - **Not tried by a tester:** waiting for memory under mixed load, and the cold start of four voters.
 - **Of orders and explanations.** `FROM t, generate_series(…) LIMIT 5` no longer streams: 0.4 to 2 s on 20,000 rows, against 0.016 s. A scenario gets a new `WI001` if a borrowed edit reads a parent's column that the child's capture lacks.
   `SELECT id, unnest(tags)` of an empty list gets `no_source`. `row_number() OVER ()` in a recursion's step loses the seed's order.
+- **Of checks and arrays.** With an empty seed, PostgreSQL fails in a materialised query that the step joins, and we do not. `code = (coalesce(texts, '{}'))[1]` gets `0A000` for trailing spaces.
+  Under `SERIALIZABLE`, to insert and then update a child gets `40001` if another inserts into its parent.
+- **Of speed.** With one core, `reprice_every_plan` took three times as long as with two. Without AVX-512 the fused groups gain only a tenth. `whatif.health` takes every node 45 ms after a loss, and each query that finds a copy missing starts a survey.

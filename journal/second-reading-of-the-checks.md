@@ -253,3 +253,17 @@ Each reader is a model that tested those fixes, and wrote none of them.
 | `PARTNERS_IN_TWO_ORDERS` in `relaxed_sql.rs` | As strict, but its form with a comma is gone | |
 | The oracle of `WHY NOT` | Stricter on `no_source`, but it skips cases with over four last resorts, and does not count them | |
 | The case in `writes.rs` for a key's other table | It lacks the paused writer of its script, and was not seen to fail | |
+
+## The work on speed, and the next fixes
+
+A tester (a model) read these, and ran none.
+
+| Change | Verdict | Since then |
+|---|---|---|
+| Two more captures may be in doubt in `migration_from_0_5.rs` | Mostly as strict: their answers are checked only after `ACCEPT` | |
+| A cross join in `dialect/runs.sql` gained a filter, since PostgreSQL's order had changed under load | Slightly weaker | The line is back. The oracle no longer analyses tables by itself |
+| The circuits' `follow.rs` | Stricter, though an empty backlog is no longer checked directly | |
+| Two tests of uploads in `workbench.py`; the backup's `taken_at` | As strict | |
+| The misses of `laggards.rs` | Stricter | |
+
+`own_keys::` is new, and exempts a capture's first refresh from its count of bytes. That was added after it had failed, since such a refresh makes the capture again.

@@ -1,6 +1,6 @@
 # Every known bug
 
-Each has a page: how it showed, its cause, its fix and its test. 1400 are mended, 105 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
+Each has a page: how it showed, its cause, its fix and its test. 1400 are mended, 110 are open, and 9 no program can mend. Each page says who found it, where that was recorded.
 [Leads](../leads.md) are not proved yet. `scripts/list-bugs` makes this list from the pages.
 
 ## Open
@@ -8,8 +8,10 @@ Each has a page: how it showed, its cause, its fix and its test. 1400 are mended
 | Bug | Class |
 |---|---|
 | [`to_jsonb(x)` over `t x (p, q)` has the keys `p` and `q`, where PostgreSQL's has the table's own](alias_list_renames_the_keys_of_a_tables_whole_row.md) | wrong |
+| [A correlated EXISTS gives rows where PostgreSQL divides by zero in its aggregate](correlated_exists_skips_the_errors_of_its_aggregates.md) | wrong |
 | [current_schema() names a schema without USAGE, which the search path now passes over](current_schema_names_a_schema_that_the_path_passes_over.md) | wrong |
 | [avg of floats that are all -0 is -0, where PostgreSQL gives 0](mean_of_negative_zeros_keeps_their_sign.md) | wrong |
+| [A recursion gives rows where PostgreSQL divides by zero in a materialised WITH query of its step's correlated subquery](recursions_step_skips_the_errors_of_a_correlated_subquery.md) | wrong |
 | [relaxed_sql lacks its row if a recursion has a sorted or listed seed, and a LIMIT cuts through the partners of one row](relaxed_sql_leaves_the_partners_of_a_sorted_seed_tied.md) | wrong |
 | [After the upgrade from 0.5, a capture over nanoseconds in a lake's folder names keeps January's last instant in February](upgrade_trusts_a_capture_of_a_folders_nanoseconds.md) | wrong |
 | [An analyst's UPDATE of a column that no constraint has gets no reply, for as long as others insert rows into another table that refers to hers](analysts_update_of_a_parent_never_ends_beside_inserts_into_its_child.md) | crash |
@@ -61,6 +63,7 @@ Each has a page: how it showed, its cause, its fix and its test. 1400 are mended
 | [Under many times the capacity, a large cluster's writes starve, and it is slow to recover](writes_starve_under_heavy_overload.md) | faults |
 | [ADBC, and so polars' write_database, cannot create a table from a frame that has a list: 42601](adbc_cannot_write_a_frame_with_a_list.md) | refused |
 | [`jsonb_array_elements(invoice -> 'lines')` over one invoice of 385 kB gets 53200 on a node of 1 GiB](argument_of_unnest_is_computed_for_each_element.md) | refused |
+| [A query for one root of a graph that has a cycle elsewhere no longer ends, even where PostgreSQL never starts the recursion](check_of_a_recursion_runs_for_ever_though_nothing_asks.md) | refused |
 | [`LEFT JOIN LATERAL unnest(tags) ON true` over one array of 12,000 integers gets 53200 on a node of 1 GiB, and so does `ARRAY(SELECT … FROM unnest(tags))` over two of 20,000](each_element_carries_its_whole_array.md) | refused |
 | [A folder's column is refused once its widest file has gone](expired_file_changes_a_folder_columns_type.md) | refused |
 | [One day's file in which every list is empty makes a whole external table unreadable, and its capture cannot be refreshed](file_of_empty_lists_stops_a_folder.md) | refused |
@@ -100,7 +103,9 @@ Each has a page: how it showed, its cause, its fix and its test. 1400 are mended
 | [A join off the key that takes 18 s on 24 machines did not end in 150 s on 999](join_off_the_key_is_slow_on_a_thousand_nodes.md) | slow |
 | [A join on a unique key and a sum takes four to ten times as long as it did](join_on_a_unique_key_and_a_sum_is_five_times_slower.md) | slow |
 | [Long linear sums take about half as long again as in 0.2.3](long_linear_scans_are_slower.md) | slow |
+| [A MERGE of two clauses whose source is one sum of five million different floats takes many times as long as the same sum twice in plain queries](merge_of_one_sum_of_floats_is_far_slower.md) | slow |
 | [The migration binds each view with a question twice for every schema](migration_binds_every_view_twice_for_each_schema.md) | slow |
+| [Ten rows of a keyed join to a view that unnests a list now sort the whole join, if there is an OFFSET (even 0), a further join, or the join is FULL](page_of_a_join_to_a_list_sorts_the_whole_join.md) | slow |
 | [A declared scenario of 10% more traffic takes seconds: over ten times as long as really inserting the rows and running the query](scenario_that_adds_many_rows_is_slower_than_doing_it.md) | slow |
 | [A scenario that names one key asks every shard](scenario_that_names_a_key_asks_every_shard.md) | slow |
 | [`trace()` of a chain of joins takes exponential time](trace_of_a_chain_of_joins_takes_exponential_time.md) | slow |

@@ -67,3 +67,4 @@ SELECT count(*) FROM (SELECT id FROM a JOIN (VALUES (9), (2)) v (m) ON m < id LI
 SELECT id, array_agg(CASE WHEN id <> 2 THEN q * m END)::text FROM (SELECT id, 6 / (id - 2) AS q FROM a WHERE id < 4) s, generate_series(1, 2) m GROUP BY id
 SELECT array_agg(q * m)::text FROM (SELECT id, 6 / (id - 2) AS q FROM a WHERE id < 3) s CROSS JOIN unnest(ARRAY[9, 4]) m JOIN (SELECT 1 AS id) o USING (id)
 SELECT m FROM (SELECT id, 6 / (id - 2) AS q FROM a) s, unnest(ARRAY[9, 4]) m WHERE id = 2 AND CASE WHEN id <> 2 THEN q > m ELSE true END LIMIT 1
+SELECT id, array_agg(m)::text FROM a CROSS JOIN (SELECT id AS m FROM b ORDER BY id DESC) s GROUP BY id
