@@ -274,3 +274,65 @@ An audit looks at each of 1,900 files, and one that misses a copy starts a surve
 Three dear shapes, the kernels' surroundings, lasting levels, a refresh's messages and [the holders after a loss](after-a-loss.md) have changed, each tried at most on one node or on small local ones.
 Is the brief's own day in time, which 0.6 never ran? How much of the hour now fits, before and after a rack's loss, and where does the rest go? Do the rerun of `with_demand` and the join off the key now cost what they do on 24?
 Relays, heavy keys and the plans for ten million customers show only at this size.
+
+## The fifth run: 96 machines
+
+**The day is in time. The hour is not, least of all after the loss. 200 machines could not be had, so the question for that size stays open.**
+[96 ran](../scale/results/96-4e7091cb) at 4e7091cb: enough for relays, and for more customers than `gather_limit_rows`. They had two cores and AVX-512, and their share of the quotes and new calls.
+The day ran for 240 s, **without its loss of two machines**. The hour followed for 420 s (seed 93575384), and a rack of 12 with a voter was cut off after 197.
+
+**The rows of 7f3f2533 below are no baseline.** That run had twice the machines, and other ones, lasted 600 s, began without a day, and asked for health throughout. Each ran once, and one seed has differed by 16 points of programs on the same machines.
+So these tables do not show what the changes gained. The old program was not run on these machines.
+
+In the day none of 152 requests was refused, the longest took 0.44 s, and new calls showed within 10 s. The mean machine was idle for 84% of the time.
+
+| In time, before the loss; after | Everyday | Quotes | Programs | Others | Tariffs | People answered in 2 s | … refused | A person's longest wait | Until shown, at most |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 96 at 4e7091cb | 91%; 84% | 97%; 92% | 90%; 35% | 85%; 46% | 93%; 66% | 98.9%; 91% | 39; 455 | 6.7 s; 8.8 s | 61 s; 66 s |
+| 200 at 7f3f2533 | 80%; 76% | 87%; 79% | 34%; 10% | 47%; 35% | 70%; 47% | 94%; 82% | 451; 1,625 | 6.9 s; 17 s | 126 s; 111 s |
+
+The limits are counted as for the first run, with a relay.
+
+| 96 at 4e7091cb; 200 at 7f3f2533. In ms | Refused | Limit | Typical, of the answered | Their slowest 1% | Half have the request | Half are done | 90% are | The last is | The median holder took |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| **Before the loss:** programs | 9%; 64% | 7 | 111; 371 | 1,377; 1,602 | 18; 22 | 27; 38 | 43; 148 | 98; 349 | 4.7; 9.6 |
+| Larkspur's others | 1%; 4% | 22 | 117; 307 | 1,642; 2,128 | 30; 49 | 52; 78 | 99; 151 | 141; 351 | 20; 24 |
+| The tariffs' | 1%; 10% | 22 | 120; 371 | 2,351; 3,839 | 21; 38 | 50; 89 | 84; 251 | 143; 522 | 21; 34 |
+| **After it:** programs | 64%; 87% | 7 | 373; 669 | 1,591; 3,426 | 22; 122 | 37; 138 | 229; 433 | 364; 638 | 9.7; 12 |
+| Larkspur's others | 8%; 23% | 22 | 303; 394 | 3,715; 7,034 | 34; 63 | 77; 122 | 286; 488 | 431; 916 | 30; 34 |
+| The tariffs' | 11%; 29% | 22 | 351; 490 | 4,387; 8,931 | 25; 50 | 74; 118 | 323; 486 | 522; 829 | 35; 44 |
+
+| The mean machine that is left, % of its cores | Everyday work | Scans | Upkeep | Messages and files | The kernel and tunnels | Stolen | Idle | The least idle machine |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before the loss: 96; 200 | 5; 4 | 25; 28 | 7; 7 | 9; 11 | 10; 12 | 3; 7 | 40; 31 | 21; 7 |
+| After it: 96; 200 | 5; 3 | 25; 18 | 8; 7 | 15; 14 | 13; 13 | 4; 7 | 30; 38 | 3; 7 |
+| … 96, for the first 85 s | 4 | 19 | 8 | 15 | 15 | 4 | 35 | 0 |
+| … 96, from then on | 6 | 29 | 8 | 14 | 12 | 3 | 27 | 5 |
+
+Before the loss the mean machine was 60% busy, which was the aim, while 9% of the programs were refused.
+
+### What stands in the way
+
+1. **After the loss a few machines are full, and every statement waits for them.** Two were last in 27% of the statements, and took 16 and 24 times the median holder's time.
+   [From 85 s on](../scale/results/96-4e7091cb/usage.txt) they were idle for 5% of the time, and the median machine for 26%. They scanned no more than the mean. 17% and 8% were stolen from them, and messages and the kernel took 35 and 40 points against 27.
+   So people ask for about all of the gate's time or more, where they had asked for 0.5 to 1, and programs are refused.
+2. **It is not only the copying.** Most of that was over after 65 s, and until 80 s only 7 to 17% of the programs were in time. But from 100 s on only half were.
+   Messages and files stayed at 14 points, against 9 before the loss, though a node sent hardly more. No profile was taken, so the cause is not known. Four health queries fell into that time.
+3. **Work still moves twice.** From 15 to 28 s after the loss the controller found six nodes far behind, and gave 22 of their shards to other holders. Both machines of the first point were among them. What that cost was not measured.
+4. **Before the loss, people are late in two spells.** Of 86 requests that were refused or took over 2 s, 29 came in the first 20 s, and 45 from 65 to 95 s. Upkeep then took 18 points, and 7 to 10, against 3 to 8 otherwise.
+5. **`with_demand` still makes the longest wait.** The typical one took 0.6 s before the loss and 2.4 s after it, and the longest 8.8 s. Before the loss the longest was `one_kind_is_free`.
+6. **A request takes 18 ms to reach half of the holders,** which is four times what a program then takes there. Why 9% of the everyday scenarios are late was again not looked into.
+
+### The reruns, and what was checked
+
+| Rerun, in s | 84 left of 96, at 4e7091cb | 175 left of 200, at 7f3f2533 | 24, at acc4744c |
+|---|--:|--:|--:|
+| `with_demand` | 4.3, 4.3 | cancelled after 278 | 35 |
+| `who_calls_whom`: `cut_prices`, `move_half_the_customers` | 1.7 to 2.1 | 48, 49 | 3.3 to 4.0 for the query alone |
+| … **`lose_listed_customers`** | **17, 18** | 50 | |
+
+The last deletes customers, and takes as long as a shuffle of all calls did on 24 machines. So it probably misses the new plan. That was not confirmed.
+
+200 quotes equalled DuckDB's, and 72 kept answers their reruns: the slowest of each kind in the hour, and in the day but for `over_the_bundle` and `best_plan`. A 73rd, with one digit changed, was found out.
+All 44 batches were committed, and `calls` ended with exactly the rows that were sent. No node crashed, and refusals were the only errors that clients saw.
+Health was first asked 122 s after the loss, and counted no missing copy, but one audit was late. At 153 s it was whole. Two nodes' repair had each warned once, at 59 and 73 s, that a segment had no reachable copy.
