@@ -65,3 +65,5 @@ Each was seen once or read in the code, by a model. Most ran on an unoptimised p
 - **Of checks and arrays.** With an empty seed, PostgreSQL fails in a materialised query that the step joins, and we do not. `code = (coalesce(texts, '{}'))[1]` gets `0A000` for trailing spaces.
   Under `SERIALIZABLE`, to insert and then update a child gets `40001` if another inserts into its parent.
 - **Of speed.** With one core, `reprice_every_plan` took three times as long as with two. Without AVX-512 the fused groups gain only a tenth. `whatif.health` takes every node 45 ms after a loss, and each query that finds a copy missing starts a survey.
+- **Of 96 machines.** After a rack's loss, two nodes' repair each warned once that a segment had no reachable copy. The rows were all there at the end, and nobody has looked whether those segments were garbage.
+  A rerun that deletes customers still seems to shuffle all calls.
